@@ -102,6 +102,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [browser-node](browser-node.md) | How does a whole node run in a browser, and lose nothing there? |
 | | [alarms](alarms.md) | Who decides what rings, and what does waiting for that cost? |
 | | [sos](sos.md) | What is a call for help made of, so that a later joiner has it and a closing reaches all? |
+| | [sos as one object](sos-as-one-object.md) | Who may say what of a call for help, and how does its caller's node keep every group true? |
 | | [trying alarms](trying-alarms.md) | What did a trial of alarms, SOS and admins on real processes find? |
 | | [trying the ledger](trying-the-ledger.md) | What did a trial of cuts, questions, offices and shorthand on real processes find? |
 | | [phone-backups](phone-backups.md) | How does a phone with no command line back up its identity, and what does a lost one show? |

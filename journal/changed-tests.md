@@ -1778,3 +1778,11 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 - `copies::unpair_and_put_back_an_image` stands a hard link in for an image's `phones.json`. The node now dates such a link back when it replaces the file, which no true image would see, so the helper restores the date. Without that its three tests would pass for the wrong reason.
 - The Android test in `backup.test.js` makes its second backup with a longer passphrase, and demands that the short one is refused.
 - `sleeps_restart_the_hand_in` and `signalTabs` list the browser's processes at each sleep, and pass over one that has ended. A spare renderer ended between being listed and being stopped, which failed a whole run.
+
+## With the SOS as one object
+
+| test | change | why it is as strict |
+|---|---|---|
+| `sos::a_call_that_crossed_its_callers_removal_…` | It demanded that nobody have the call. Now all must have it, confirmed, once its caller is back | The old demand was I1136. The next call must now be the only one at every member, and not at one |
+| `sos::a_call_that_nobody_has_heard_…`, with a removal | The others must show it as unconfirmed, where they had to lack it | The same. The caller's part is unchanged |
+| `sos_swarm`'s `half_erased` | It also sees a message that only its sender has yet to erase | Its sender's log has no epoch beside it, so seed 75 was judged 20 s too soon. Such a call is only put off, as the others are |

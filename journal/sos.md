@@ -63,7 +63,7 @@ A hello says whether its group is a request, but a caller has hellos from few me
 
 ## What is left
 
-- **Where messages expire, so does an SOS with no news.** A holder could renew it. But then one who had missed the closing, and came back after that had expired, would ring everyone, for ever.
+- **Where messages expire, so does an SOS with no news,** until [the second design](sos-as-one-object.md). A holder could renew it. But then one who had missed the closing, and came back after that had expired, would ring everyone, for ever.
 - **It shares its class on the air with urgent messages,** behind the keys that are needed to read it. It passes a full outbox and a full disk, but not the send gate: a position must not go to someone who has been removed.
 - **A box can't tell that a bundle has one.** It is written and handed in first, but is fetched after what lay there before.
 - **A reader's age is too low** if the caller's clock is ahead and the message was long on its way.

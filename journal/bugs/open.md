@@ -105,6 +105,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Wrong answers
 
+- **I1136. An SOS that crosses its caller's removal rings nobody.** [It is shown](bug-an-sos-that-crossed-a-removal-was-lost.md), unless the removal was for cause.
+  Test: `sos_callers::known_issue_a_call_that_crosses_its_callers_removal_rings`.
+- **I1138. An SOS's position has a false age** at [a reader who has never had its caller's wrong clock](bug-an-sos-position-had-a-false-age.md).
+  Test: `sos_callers::known_issue_a_position_has_its_true_age_for_someone_who_has_never_had_its_callers_clock`.
 - **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.
   Test: `passed_briefs::known_issue_a_call_that_is_closed_during_a_join_stays_closed`.
 - **I874. A guest who is let in again keeps a marker that was taken off meanwhile.**

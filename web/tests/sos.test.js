@@ -140,6 +140,27 @@ test("across a split it has reached nobody, then the camp, then a joiner, and en
   await joiner.sees("It has been closed");
 });
 
+test("a joiner reads the call, and is told while their response has not left", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1", "Relief");
+  const [base, boat, relief] = nodes;
+  const group = await base.found("North sector", [boat]);
+  await boat.api("POST", "/sos", {});
+  await until("Base has it", async () => (await base.api("GET", "/sos")).length > 0);
+  await base.api("POST", `/groups/${group}/members`, { cards: [await relief.card()] });
+  await relief.joined(group);
+  await relief.api("POST", `/groups/${group}/accept`);
+  const joiner = await openAt(relief, "North sector", onPhone);
+  await joiner.messages.getByText(phrase("SOS: I need help")).first().waitFor();
+
+  await mesh.split(relief);
+  await mesh.kill(relief);
+  await mesh.restart(relief);
+  await joiner.press("I am responding");
+  await says(joiner, "Your response has not left this device");
+  await mesh.heal();
+  await says(joiner, "Responding");
+});
+
 test("a page whose node is away says that it is not sent, and sends it when that is back", async (t) => {
   const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1");
   const [base, boat] = nodes;

@@ -22,7 +22,7 @@ use crate::{
     handle::Feed,
     logbook::{Act, Language},
     names::{self, Lookalikes},
-    sos::Emergency,
+    sos::Call,
 };
 
 /// How often an alarm is sounded, for as long as it rings.
@@ -131,8 +131,8 @@ impl Audible {
         let is_direct = |it: &&Group| names::is_direct(it, organisation.as_ref().map(|it| it.id));
         let private = groups.iter().filter(is_direct).map(|it| it.id).collect();
         let calls =
-            Emergency::all(node, now).into_iter().filter(|it| !is_lost && it.rings_for(node.id()));
-        let calls = Vec::from_iter(calls.map(|it| (it.groups[0], (it.caller, it.id), "SOS")));
+            Call::all(node, now).into_iter().filter(|it| !is_lost && it.rings_for(node.id()));
+        let calls = Vec::from_iter(calls.map(|it| (it.first().0, it.first().1.sos.name(), "SOS")));
         let lapsed = node
             .lapsed_sos(now)
             .filter(|_| !is_lost)

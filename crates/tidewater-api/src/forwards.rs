@@ -75,7 +75,13 @@ async fn forward(
             Act::Marks(symbol) => extensions.push(Extension::Marker(Marker { symbol })),
             // The other group has a brief of its own.
             Act::Pins => {}
-            Act::Unable | Act::Able | Act::Withdraws | Act::Unpins | Act::Unmarks | Act::Sos(_) => {
+            Act::Unable
+            | Act::Able
+            | Act::Withdraws
+            | Act::Unpins
+            | Act::Unmarks
+            | Act::Sos(_)
+            | Act::PassesOnSos => {
                 words += &format!("[{}] ", act.words(language));
             }
         }

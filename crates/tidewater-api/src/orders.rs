@@ -158,7 +158,8 @@ fn open_in(
             content,
             cancels,
             awaits_answer,
-            is_unconfirmed: fate.is_some_and(|it| it.state != FateState::Rivalled),
+            is_unconfirmed: fate.is_some_and(|it| it.state != FateState::Rivalled)
+                || !node.is_current(group),
             answers,
         })
     };

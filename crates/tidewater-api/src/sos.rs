@@ -1,9 +1,14 @@
 //! Routes for calls for help. One SOS is in several groups, and is given here as one.
 
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, Node, Now, PersonId,
-    api::{DeliveryState, Error, Located, Location, WaitReason},
+    api::{DeliveryState, Error, Located, Location, Message, OpenSos, SosStep, WaitReason},
 };
 use utoipa::ToSchema;
 
@@ -27,15 +32,21 @@ pub struct Emergency {
     /// When they called, by their clock.
     pub raised_at_unix_s: u64,
     /// Where it is open. With none it is the user's own, and has lapsed: nobody is known to have closed it, and it may be
-    /// going unheard. It was not sent, or has expired, or the user is out of its groups. Raise another, or close it.
+    /// going unheard. It was not sent, or the user is out of its groups. Raise another, or close it.
     pub groups: Vec<GroupId>,
     /// Where the caller last was, how exactly, and how long ago.
     pub located: Option<Located>,
     /// Those who have said that they are responding.
     pub responders: Vec<PersonId>,
+    /// Whether the user has said so. Another's word for that is not enough.
+    #[serde(default)]
+    pub has_responded: bool,
+    /// Whether that has yet to leave this device in some group. That group's `waiting` says why.
+    #[serde(default)]
+    pub response_waits: bool,
     /// Whose word this node has for it, if it has none of the caller's, as after a later join.
     pub passed_on_by: Option<PersonId>,
-    /// Whether no member has confirmed it: it is from before this node was out of those groups, or from someone who has gone.
+    /// Whether no member has confirmed it: it is from before this node was out of those groups or lost its disk, or from someone who has gone.
     pub is_unconfirmed: bool,
     /// How far it has come, if the user has raised it.
     pub progress: Option<SosProgress>,
@@ -61,39 +72,79 @@ pub struct HeldSos {
     pub reason: WaitReason,
 }
 
-impl Emergency {
+/// One SOS as each group has it.
+pub(crate) struct Call(Vec<(GroupId, OpenSos)>);
+
+impl Call {
     /// All that are open, the latest first.
-    pub(crate) fn all(node: &mut Node, now: Now) -> Vec<Emergency> {
-        let mut all = Vec::<Emergency>::new();
-        for (group, open) in node.open_sos(now) {
-            let own = open.message.filter(|_| open.sos.caller == node.id());
-            let at = all.iter().position(|it| (it.caller, it.id) == open.sos.name());
-            let at = at.unwrap_or_else(|| {
-                all.push(Emergency {
-                    id: open.sos.id,
-                    caller: open.sos.caller,
-                    raised_at_unix_s: open.sos.raised_at_unix_s,
-                    groups: Vec::new(),
-                    located: None,
-                    responders: Vec::new(),
-                    passed_on_by: open.passed_on_by,
-                    is_unconfirmed: true,
-                    progress: None,
-                });
-                all.len() - 1
-            });
-            let it = &mut all[at];
-            it.groups.push(group);
-            it.located = it.located.into_iter().chain(open.located).min_by_key(|it| it.age_s);
-            add(&mut it.responders, open.sos.responders);
-            it.passed_on_by = open.passed_on_by.and(it.passed_on_by);
-            it.is_unconfirmed &= open.is_unconfirmed;
-            if let Some(id) = own {
-                let progress = it.progress.get_or_insert_default();
-                progress.add(node, now, group, id);
-                add(&mut progress.reached, it.responders.clone());
-            }
+    pub fn all(node: &Node, now: Now) -> Vec<Call> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        node.open_sos(now)
+            .into_iter()
+            .for_each(|it| all.entry(it.1.sos.name()).or_default().push(it));
+        let mut all = Vec::from_iter(all.into_values().map(Call));
+        all.sort_by_key(|it| Reverse((it.first().1.sos.raised_at_unix_s, it.first().1.sos.id)));
+        all
+    }
+
+    pub fn first(&self) -> &(GroupId, OpenSos) {
+        &self.0[0]
+    }
+
+    fn views(&self) -> impl Iterator<Item = &OpenSos> {
+        self.0.iter().map(|it| &it.1)
+    }
+
+    /// The user's own messages that raised it.
+    fn own(&self, me: PersonId) -> impl Iterator<Item = (GroupId, MessageId)> {
+        self.0
+            .iter()
+            .filter(move |it| it.1.sos.caller == me)
+            .filter_map(|it| Some((it.0, it.1.message?)))
+    }
+
+    /// Whether it is another's, and to be heard by the user, unless they have silenced it.
+    pub fn rings_for(&self, me: PersonId) -> bool {
+        self.own(me).next().is_none()
+            && self.views().any(|it| !it.is_unconfirmed)
+            && self.views().all(|it| !it.has_responded)
+    }
+
+    fn describe(&self, node: &mut Node, now: Now) -> Emergency {
+        let (sos, own) = (&self.first().1.sos, Vec::from_iter(self.own(node.id())));
+        let responders =
+            BTreeSet::from_iter(self.views().flat_map(|it| &it.sos.responders).copied());
+        // The caller's own word in one group beats a copy in another.
+        let rank = |it: &&OpenSos| {
+            it.sos.sighting.map(|seen| (it.message.is_some() && !it.is_unconfirmed, seen.rank()))
+        };
+        let responds = |it: &Message| {
+            it.sos().is_some_and(|it| (it.id, it.step) == (sos.id, SosStep::Respond))
+        };
+        let is_passed_on = self.views().all(|it| it.passed_on_by.is_some());
+        Emergency {
+            id: sos.id,
+            caller: sos.caller,
+            raised_at_unix_s: sos.raised_at_unix_s,
+            groups: self.0.iter().map(|it| it.0).collect(),
+            located: self.views().max_by_key(rank).and_then(|it| it.located),
+            responders: responders.iter().copied().collect(),
+            has_responded: self.views().any(|it| it.has_responded),
+            response_waits: self
+                .0
+                .iter()
+                .any(|it| it.1.has_responded && node.waiting(it.0).iter().any(responds)),
+            passed_on_by: self.first().1.passed_on_by.filter(|_| is_passed_on),
+            is_unconfirmed: self.views().all(|it| it.is_unconfirmed),
+            progress: (!own.is_empty()).then(|| SosProgress::of(node, now, &own, responders)),
         }
+    }
+}
+
+impl Emergency {
+    /// All that are open or have lapsed, the latest first.
+    fn all(node: &mut Node, now: Now) -> Vec<Emergency> {
+        let mut all = Vec::from_iter(Call::all(node, now).iter().map(|it| it.describe(node, now)));
         all.extend(node.lapsed_sos(now).map(|(_, sos)| Emergency {
             id: sos.id,
             caller: sos.caller,
@@ -101,35 +152,36 @@ impl Emergency {
             groups: Vec::new(),
             located: None,
             responders: Vec::new(),
+            has_responded: false,
+            response_waits: false,
             passed_on_by: None,
             is_unconfirmed: false,
             progress: Some(SosProgress::default()),
         }));
-        all.sort_by_key(|it| std::cmp::Reverse((it.raised_at_unix_s, it.id)));
+        all.sort_by_key(|it| Reverse((it.raised_at_unix_s, it.id)));
         all
-    }
-
-    /// Whether it is another's, and to be heard by this person, unless they have silenced it.
-    pub(crate) fn rings_for(&self, person: PersonId) -> bool {
-        self.progress.is_none() && !self.is_unconfirmed && !self.responders.contains(&person)
     }
 }
 
 impl SosProgress {
-    fn add(&mut self, node: &mut Node, now: Now, group: GroupId, message: MessageId) {
-        add(&mut self.reached, node.note_reached(now, group, message).unwrap_or_default());
-        self.is_with_carrier |= node.is_with_carrier(group, message);
-        if let Ok(DeliveryState::Waiting(reason)) = node.delivery(group, message).map(|it| it.state)
-        {
-            self.held.push(HeldSos { group, reason });
+    fn of(
+        node: &mut Node,
+        now: Now,
+        messages: &[(GroupId, MessageId)],
+        mut reached: BTreeSet<PersonId>,
+    ) -> SosProgress {
+        let mut progress = SosProgress::default();
+        for &(group, message) in messages {
+            reached.extend(node.note_reached(now, group, message).unwrap_or_default());
+            progress.is_with_carrier |= node.is_with_carrier(group, message);
+            if let Ok(DeliveryState::Waiting(reason)) =
+                node.delivery(group, message).map(|it| it.state)
+            {
+                progress.held.push(HeldSos { group, reason });
+            }
         }
+        SosProgress { reached: reached.into_iter().collect(), ..progress }
     }
-}
-
-fn add(people: &mut Vec<PersonId>, more: Vec<PersonId>) {
-    people.extend(more);
-    people.sort();
-    people.dedup();
 }
 
 /// Every SOS that is open, the latest first. Ages and progress change with no event, so ask again.

@@ -16,6 +16,7 @@
 
 mod ages;
 mod answers;
+mod calls;
 mod diaries;
 mod ends;
 mod files;
@@ -73,7 +74,9 @@ const STEPS: &[Step] = &[
         questions::share(records);
     },
     // To 18.
-    |_| {},
+    |records| {
+        calls::keep_the_last(records);
+    },
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

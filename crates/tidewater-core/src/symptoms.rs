@@ -1,7 +1,7 @@
 //! Signs of a fault that only a person can mend: another version of the program, a wrong clock, or one
 //! identity on two devices. They are only shown to the user. No rule goes by them, and none is stored.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{ids::PersonId, time::Instant, tuning};
 
@@ -59,8 +59,13 @@ impl Symptoms {
 
     /// What someone's wall clock should say by now, unless it may have been set since.
     pub fn clock(&self, now: Instant, person: PersonId) -> Option<u64> {
+        self.clock_since(now, person, Duration::ZERO)
+    }
+
+    /// The same by a reading that was still good so long ago.
+    pub fn clock_since(&self, now: Instant, person: PersonId, ago: Duration) -> Option<u64> {
         let (unix_s, at) = self.0.get(&person)?.clock?;
-        let is_fresh = now - at < 2 * tuning::CLOCKS_COMPARED_EVERY;
+        let is_fresh = (now - at).saturating_sub(ago) < 2 * tuning::CLOCKS_COMPARED_EVERY;
         is_fresh.then(|| unix_s.saturating_add((now - at).as_secs()))
     }
 

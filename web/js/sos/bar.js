@@ -24,6 +24,8 @@ import { calling, giveUpCalling, locateSosByHand, raiseSos } from "./own.js";
  * @property {string[]} groups
  * @property {{ location: { position: object, accuracy_m: number | null }, age_s: number } | null} located
  * @property {string[]} responders
+ * @property {boolean} has_responded
+ * @property {boolean} response_waits
  * @property {string | null} passed_on_by
  * @property {boolean} is_unconfirmed
  * @property {{ reached: string[], is_with_carrier: boolean, held: { group: string, reason: string }[] } | null} progress
@@ -43,6 +45,10 @@ const isThe = (call) => (other) => other.id === call.id;
 
 /** @type {(call: Call) => any[]} */
 const groupsOf = (call) => call.groups.flatMap((id) => groupById(id) ?? []);
+
+/** @type {(call: Call) => { group: string, reason: string }[]} */
+const heldGroups = (call) =>
+  groupsOf(call).flatMap((it) => (it.waiting ? { group: it.id, reason: it.waiting } : []));
 
 /**
  * The names of all its groups, as if of one.
@@ -80,6 +86,7 @@ function whereabouts({ located, progress }) {
  */
 function outlook(call, most) {
   const { responders, progress } = call;
+  if (call.response_waits) return t.sos.responseHeld;
   if (call.is_unconfirmed) return t.sos.unconfirmed;
   if (responders.length > 0) return t.sos.responding(names(call, responders, most));
   if (!progress) return t.sos.nobodyResponds;
@@ -122,7 +129,7 @@ const Untaken = () =>
 function CallRow({ call, more = 0, order }) {
   const [{ run, busy, error }, isSettled] = [useCommand(), useSettled(order)];
   if (hasLapsed(call)) return html`<${Lapsed} call=${call} isSettled=${isSettled} />`;
-  const mayRespond = !isMe(call.caller) && !call.responders.some(isMe);
+  const mayRespond = !isMe(call.caller) && !call.has_responded;
   const answer = () => (mayRespond ? run(() => respond(call)) : openClosing(call));
   return html`
     <div class="sos-call">
@@ -213,7 +220,7 @@ function CallDialog({ opened }) {
       ${t.sos.sentTo(sentAt(call.raised_at_unix_s), groupsOf(call).map(titleOf).join(", "))}
       ${passed_on_by && ` ${t.sos.passedOn(name(call, passed_on_by))}`}
     </p>
-    ${progress?.held.map(waits)}
+    ${progress?.held.map(waits)} ${call.response_waits && heldGroups(call).map(waits)}
     <${Problem} error=${error} />
     <div class="buttons even">
       ${located && html`<button onClick=${show({ panel: "map", spot: located.location.position })}>${t.map.show}</button>`}
@@ -222,7 +229,7 @@ function CallDialog({ opened }) {
       <button onClick=${() => openClosing(call)}>
         ${isMe(call.caller) ? t.sos.safe : t.sos.close}
       </button>
-      ${!isMe(call.caller) && !call.responders.some(isMe) && html`<button class="danger wide" disabled=${busy} onClick=${() => run(() => respond(call))}>${t.sos.respond}</button>`}
+      ${!isMe(call.caller) && !call.has_responded && html`<button class="danger wide" disabled=${busy} onClick=${() => run(() => respond(call))}>${t.sos.respond}</button>`}
     </div>
   <//>`;
 }

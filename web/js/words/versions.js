@@ -6,10 +6,11 @@ import { t } from "../strings/index.js";
 /**
  * @typedef {object} Message
  * @property {string} id
+ * @property {string} [sender]
  * @property {{ text: string, position: unknown, acknowledge: string | null }} content
- * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: { symbol: "place" | "hazard" | "casualty" | "supply" }, unmark?: object, call_off?: object, sos?: { step: SosStep }, forwarded?: object, handover?: Handover }[]} [extensions]
+ * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: { symbol: "place" | "hazard" | "casualty" | "supply" }, unmark?: object, call_off?: object, sos?: { step: SosStep, caller: string }, forwarded?: object, handover?: Handover }[]} [extensions]
  */
-/** @typedef {"raise" | "locate" | "respond" | "close" | "close_elsewhere"} SosStep */
+/** @typedef {"raise" | "locate" | "respond" | "close" | "close_elsewhere" | "copy" | "copy_closed"} SosStep */
 /** @typedef {{ to: string[], since_unix_s: number, messages: number }} Handover */
 /** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled" | "unknown", current: string[] }} Fate */
 
@@ -44,6 +45,7 @@ export const isVoid = (fate) => fate?.state === "corrected" || fate?.state === "
 export function changeOf(message) {
   const [revision, answer] = [revisionOf(message), answerOf(message)];
   const sos = sosOf(message);
+  if (sos?.step === "copy" && sos.caller === message.sender) return t.sos.steps.raise;
   if (sos) return t.sos.steps[sos.step];
   if (answer) return answer.can ? t.changes.able : t.changes.unable;
   if (callsOff(message)) return t.changes.cancellation;

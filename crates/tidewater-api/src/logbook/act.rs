@@ -23,6 +23,8 @@ pub enum Act {
     Unmarks,
     /// It is a step of a call for help.
     Sos(SosStep),
+    /// It passes on the call of someone else, whom it mentions.
+    PassesOnSos,
 }
 
 impl Act {
@@ -36,7 +38,10 @@ impl Act {
                 .map(|_| if message.content.text.is_empty() { Act::Unpins } else { Act::Pins }),
             message.marker().map(|(symbol, _)| Act::Marks(symbol)),
             message.unmarks().map(|_| Act::Unmarks),
-            message.sos().map(|it| Act::Sos(it.step)),
+            message.sos().map(|it| match it.step {
+                SosStep::Copy if it.caller != message.sender => Act::PassesOnSos,
+                step => Act::Sos(step),
+            }),
         ];
         acts.into_iter().flatten()
     }
@@ -58,7 +63,9 @@ impl Act {
             Act::Sos(SosStep::Raise | SosStep::Copy) => words.sos_raised,
             Act::Sos(SosStep::Locate) => words.sos_located,
             Act::Sos(SosStep::Respond) => words.sos_answered,
-            Act::Sos(SosStep::Close | SosStep::CopyClosed) => words.sos_closed,
+            Act::Sos(SosStep::Close) => words.sos_closed,
+            Act::Sos(SosStep::CopyClosed) => words.sos_said_closed,
+            Act::PassesOnSos => words.sos_passed_on,
             Act::Sos(SosStep::CloseElsewhere) => words.sos_closed_elsewhere,
         }
     }

@@ -112,7 +112,7 @@ impl Turn {
             return;
         }
         self.left_pins.is_due |= has_news;
-        cx.has_sos_news |= has_news && sos::has_any(&cx.records, common.id);
+        cx.sos_news.extend(has_news.then_some(common.id));
         let owed = self.owed(cx, common);
         self.is_pressing |= owed.iter().any(|it| matches!(it, Owed::SharersKey(_)));
         if owed.is_empty() {
@@ -255,7 +255,9 @@ fn is_barred(cx: &Context, common: &Common, person: PersonId) -> bool {
 
 impl Group {
     pub fn brief(&self, cx: &Context) -> Brief {
-        pins::brief(self.common.present(cx))
+        let mut brief = pins::brief(self.common.present(cx));
+        brief.pins.iter_mut().for_each(|it| it.is_unconfirmed |= !self.is_current(cx));
+        brief
     }
 
     pub fn fate(&self, cx: &Context, version: Version) -> Option<Fate> {

@@ -31,6 +31,12 @@ impl Node {
         Ok(brief)
     }
 
+    /// Whether this node would have heard if something had ended in a group. It would not while it is out, nor after a
+    /// lost disk until it has caught up with one member.
+    pub fn is_current(&self, group: GroupId) -> bool {
+        self.listed(group).is_ok_and(|it| it.is_current(&self.cx))
+    }
+
     /// Whether a message has been corrected or withdrawn, or was the brief and is no longer. The user's
     /// own word on that counts while it waits.
     pub fn is_void(&self, group: GroupId, message: &Message) -> bool {

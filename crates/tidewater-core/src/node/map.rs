@@ -26,7 +26,10 @@ impl Node {
         now: Now,
         group: GroupId,
     ) -> Result<(GroupMap, Option<Bookmark>), Error> {
-        Ok(self.listed(group)?.map(&self.cx, now))
+        let group = self.listed(group)?;
+        let (map, next) = group.map(&self.cx, now);
+        let sos = self.open_sos_in(now, [group].into_iter()).into_iter().map(|it| it.1).collect();
+        Ok((GroupMap { sos, ..map }, next))
     }
 
     /// Adds the next page of markers to that.

@@ -85,7 +85,7 @@ impl Node {
     }
 
     /// Tells the other members of this node's groups. A stranger's group has no say.
-    fn fellows(&self) -> impl Fn(&PersonId) -> bool {
+    pub(super) fn fellows(&self) -> impl Fn(&PersonId) -> bool {
         let is_own = |it: &&_| !self.consent.is_request(&self.cx, &self.groups, it);
         let groups = Vec::from_iter(self.groups.iter().filter(is_own));
         move |&id| id != self.cx.me && groups.iter().any(|group| group.seats(id))

@@ -30,17 +30,17 @@ pub fn raise(mesh: &mut Script, by: NodeIndex, groups: &[GroupId]) -> MessageId 
     id
 }
 
-fn locate(mesh: &mut Script, by: NodeIndex, location: Location) {
+pub fn locate(mesh: &mut Script, by: NodeIndex, location: Location) {
     mesh.command(by, |node, now| node.locate(now, location));
     mesh.run_for(secs(2));
 }
 
-fn respond(mesh: &mut Script, by: NodeIndex, id: MessageId) {
+pub fn respond(mesh: &mut Script, by: NodeIndex, id: MessageId) {
     mesh.command(by, |node, now| node.respond_to_sos(now, id));
     mesh.run_for(secs(2));
 }
 
-fn close(mesh: &mut Script, by: NodeIndex, id: MessageId) {
+pub fn close(mesh: &mut Script, by: NodeIndex, id: MessageId) {
     mesh.command(by, |node, now| node.close_sos(now, id));
     mesh.run_for(secs(2));
 }
@@ -50,7 +50,7 @@ pub fn open(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<OpenSos> {
     node.map(now, group).map(|it| it.sos).unwrap_or_default()
 }
 
-fn location_at(mesh: &Script, at: NodeIndex, group: GroupId) -> Option<Location> {
+pub fn location_at(mesh: &Script, at: NodeIndex, group: GroupId) -> Option<Location> {
     open(mesh, at, group)[0].located.map(|it| it.location)
 }
 
@@ -59,11 +59,11 @@ fn count(mesh: &Script, at: NodeIndex, group: GroupId, step: SosStep) -> usize {
 }
 
 #[track_caller]
-fn assert_closed(mesh: &Script, group: GroupId, nodes: std::ops::Range<NodeIndex>) {
+pub fn assert_closed(mesh: &Script, group: GroupId, nodes: std::ops::Range<NodeIndex>) {
     nodes.for_each(|it| assert_eq!(open(mesh, it, group), [], "at node {it}"));
 }
 
-fn ids(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<MessageId> {
+pub fn ids(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<MessageId> {
     open(mesh, at, group).iter().map(|it| it.sos.id).collect()
 }
 
@@ -149,9 +149,11 @@ fn a_call_that_crossed_its_callers_removal_does_not_swallow_their_next() {
     mesh.heal();
     mesh.run_for(secs(60));
     join(&mut mesh, 0, group, 3);
-    assert_closed(&mesh, group, 0..4);
+    let shown =
+        |at| Vec::from_iter(open(&mesh, at, group).iter().map(|it| (it.sos.id, it.is_unconfirmed)));
+    (0..4).for_each(|at| assert_eq!(shown(at), [(old, false)]));
     let new = raise(&mut mesh, 3, &[group]);
-    assert!(new != old && open(&mesh, 1, group)[0].sos.id == new);
+    assert!(new != old && (0..4).all(|at| ids(&mesh, at, group) == [new]));
 }
 
 #[test]
@@ -360,7 +362,9 @@ fn a_call_that_nobody_has_heard_stays_with_its_caller_when(is_removed: bool) {
     }
     mesh.heal();
     mesh.run_for(secs(120));
-    assert_closed(&mesh, group, 0..3);
+    assert_closed(&mesh, group, 2..3);
+    let doubts = |at| Vec::from_iter(open(&mesh, at, group).iter().map(|it| it.is_unconfirmed));
+    (0..2).for_each(|at| assert_eq!(doubts(at), Vec::from_iter(is_removed.then_some(true))));
     mesh.restart(2, NodeFault::Kill);
     assert_eq!(lapsed(&mesh, 2), Some(id));
     close(&mut mesh, 2, id);

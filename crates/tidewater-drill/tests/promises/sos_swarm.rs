@@ -184,7 +184,15 @@ impl Run {
             |it: &Happening| if let Happening::Expired(it) = it { Some(it.epoch) } else { None };
         let erased = Vec::from_iter(all.iter().filter_map(erased));
         let messages = all.iter().filter_map(Happening::message);
-        let late = messages.filter(|it| it.epoch.is_some_and(|it| erased.contains(&it)));
+        // Its sender's log has a message's epoch only in its delivery.
+        let sealed = all.iter().filter_map(|it| match it {
+            Happening::Delivery(it) => Some((it.id, it.epoch?)),
+            _ => None,
+        });
+        let sealed = BTreeMap::from_iter(sealed);
+        let late = messages.filter(|it| {
+            it.epoch.or(sealed.get(&it.id).copied()).is_some_and(|it| erased.contains(&it))
+        });
         late.filter_map(|it| it.sos()).filter(|it| !it.step.closes()).map(|it| it.id).collect()
     }
 

@@ -302,7 +302,7 @@ pub(super) fn describe(message: &Message) -> String {
         Act::Unpins => Some("(TAKES THE BRIEF DOWN)".to_owned()),
         Act::Marks(symbol) => Some(format!("(ON THE MAP: {symbol:?})")),
         Act::Unmarks => Some("(TAKES A MARKER OFF THE MAP)".to_owned()),
-        Act::Sos(_) => Some(format!("({})", act.words(Language::En))),
+        Act::Sos(_) | Act::PassesOnSos => Some(format!("({})", act.words(Language::En))),
         // `corrections::describe` has these.
         Act::Unable | Act::Able | Act::Withdraws => None,
     }));

@@ -1,5 +1,7 @@
 //! `tidewater sos`: calls for help.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use clap::Subcommand;
 use tidewater_core::{
@@ -8,6 +10,7 @@ use tidewater_core::{
 };
 
 use super::{
+    groups::describe_wait,
     lookup,
     output::{Output, ago, short},
     position,
@@ -57,12 +60,22 @@ pub fn run(command: Option<SosCommand>, client: &Client, out: Output) -> Result<
             )
         }
         Some(SosCommand::Respond { sos }) => {
-            let done: Done = client.post(&format!("{}/respond", path(&sos, client)?), ())?;
-            out.show(done, |_| "The caller is told that you are responding.".to_owned())
+            let sos = find(&sos, client)?;
+            let done: Done = client.post(&format!("/v1/sos/{}/respond", sos.id), ())?;
+            let told = match waits(&sos, client) {
+                true => "Your response waits on this device. Use a radio if you can.",
+                false => "Your response is on its way to the caller.",
+            };
+            out.show(done, |_| told.to_owned())
         }
         Some(SosCommand::Close { sos }) => {
-            let done: Done = client.delete(&path(&sos, client)?)?;
-            out.show(done, |_| "It is closed.".to_owned())
+            let sos = find(&sos, client)?;
+            let done: Done = client.delete(&format!("/v1/sos/{}", sos.id))?;
+            let told = match waits(&sos, client) {
+                true => "It is closed here. The closing waits on this device, so others ring on.",
+                false => "It is closed.",
+            };
+            out.show(done, |_| told.to_owned())
         }
     }
 }
@@ -75,12 +88,23 @@ pub fn is_raised(client: &Client) -> Result<bool> {
         .any(|it| it.progress.is_some() && !it.groups.is_empty()))
 }
 
-fn path(typed: &str, client: &Client) -> Result<String> {
+/// Whether messages wait in some of its groups. It prints why, as `send` does.
+fn waits(sos: &Emergency, client: &Client) -> bool {
+    // The step has been taken, so a failure here must not have it sent again.
+    let mut groups = lookup::groups(client).unwrap_or_default();
+    groups.retain(|it| it.waiting.is_some() && sos.groups.contains(&it.id));
+    for (group, note) in groups.iter().filter_map(|it| Some((it, describe_wait(it)?))) {
+        writeln!(io::stderr(), "WAITING  {}: {note}", group.name).ok();
+    }
+    !groups.is_empty()
+}
+
+fn find(typed: &str, client: &Client) -> Result<Emergency> {
     let mut open: Vec<Emergency> = client.get("/v1/sos")?;
     let caller = lookup::person(client, typed).ok();
     open.retain(|it| lookup::is_start_of(typed, it.id) || Some(it.caller) == caller);
     match &open[..] {
-        [one] => Ok(format!("/v1/sos/{}", one.id)),
+        [one] => Ok(one.clone()),
         [] => anyhow::bail!("no open SOS fits {typed:?}; `tidewater sos` lists them"),
         _ => anyhow::bail!("several fit {typed:?}; give the ID that `tidewater sos` shows"),
     }
@@ -113,6 +137,13 @@ fn describe(sos: &Emergency, groups: &[Group]) -> String {
         [] => "nobody has said that they are responding".to_owned(),
         responders => format!("responding: {}", names(responders)),
     });
+    let is_held = |it: &Group| it.waiting.is_some() && sos.groups.contains(&it.id);
+    lines.extend(groups.iter().filter(|it| sos.response_waits && is_held(it)).map(|it| {
+        format!(
+            "your response waits on this device for {}; `tidewater group show` says why",
+            it.name
+        )
+    }));
     lines.extend(sos.passed_on_by.map(|it| format!("passed on by {}", name(&it))));
     lines.extend(
         sos.is_unconfirmed

@@ -173,6 +173,7 @@ impl Hellos {
 
         if is_member && hello.ledger == common.keys.book.digest() {
             on_level(cx, common, reports, peer, hello.head);
+            crate::group::recovery::currency::on_level(cx, common, peer, hello);
         } else if !is_member && hello.seat.is_none() && common.is_dismissed && common.knows(peer) {
             common.told_out.insert(peer);
         }

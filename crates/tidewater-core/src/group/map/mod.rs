@@ -12,17 +12,17 @@ use std::time::Duration;
 
 use super::Group;
 use crate::{
-    api::{Error, GroupMap, Location, MarkedPlace, OpenSos, Standing},
+    api::{Error, GroupMap, Located, Location, MarkedPlace, OpenSos},
     context::Context,
     messages::{
         markers::{self, Bookmark},
-        sos,
+        sos::{self, OwnCall},
     },
     time::Now,
 };
 
 impl Group {
-    /// With the first page of markers, and where the next begins.
+    /// With the first page of markers, and where the next begins. The node adds the calls for help.
     pub fn map(&self, cx: &Context, now: Now) -> (GroupMap, Option<Bookmark>) {
         let mut members = self.common.sightings.all(cx, now);
         members
@@ -35,14 +35,12 @@ impl Group {
             members = vec![own];
         }
         let (markers, next) = self.markers(cx, &Bookmark::default());
-        (GroupMap { members, markers, sos: self.open_sos(cx, now) }, next)
+        (GroupMap { members, markers, sos: Vec::new() }, next)
     }
 
     pub fn markers(&self, cx: &Context, from: &Bookmark) -> (Vec<MarkedPlace>, Option<Bookmark>) {
         let (mut markers, next) = markers::page(self.common.present(cx), from);
-        // Whoever reads nothing new is not told what has come off since.
-        let standing = self.hellos.presence.standing(cx, &self.common.keys);
-        if matches!(standing, Standing::Out | Standing::Refused | Standing::Stranded) {
+        if !self.is_current(cx) {
             markers.iter_mut().for_each(|it| it.is_unconfirmed = true);
         }
         (markers, next)
@@ -50,8 +48,28 @@ impl Group {
 
     /// Without a seat, the user could neither close one nor learn that it is closed.
     pub fn open_sos(&self, cx: &Context, now: Now) -> Vec<OpenSos> {
-        let open = || sos::open(self.common.present(cx), &self.waiting(cx), now.unix_s);
+        let clock = |person, had_for_s| {
+            cx.symptoms.clock_since(now.instant, person, Duration::from_secs(had_for_s))
+        };
+        let open = || sos::open(self.common.present(cx), &self.waiting(cx), now.unix_s, clock);
         if self.seats(cx.me) { open() } else { Vec::new() }
+    }
+
+    /// Those of them that are in the user's name.
+    pub fn own_sos(&self, cx: &Context, now: Now) -> Vec<OwnCall> {
+        let own = || sos::own(self.common.present(cx), &self.waiting(cx), now.unix_s);
+        if self.seats(cx.me) { own() } else { Vec::new() }
+    }
+
+    /// Whether the user has had an earlier seat.
+    pub fn is_back(&self, cx: &Context) -> bool {
+        self.common.present(cx).is_back(cx.me)
+    }
+
+    /// Where the user is on this group's map, or is about to be.
+    pub fn own_location(&self, cx: &Context, now: Now) -> Option<Located> {
+        let sent = || self.common.sightings.own(cx).filter(|_| !self.sharing.is_hiding);
+        self.sharing.unsent(cx.me, now.instant).or_else(sent)
     }
 
     /// With no time, it ends the sharing and takes this node off the map.

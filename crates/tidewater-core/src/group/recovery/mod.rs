@@ -5,6 +5,7 @@
 //! | [`listening`] | Any disk may be old, so the members in reach are heard first. |
 //! | [`doubt`] | A disk that is known to be old has to hear them all. |
 //! | [`hearing`] | What their answers show to those two. |
+//! | [`currency`] | What an old disk shows is unconfirmed until it is level with one member. |
 //! | [`attestations`] | A member who has nothing to tell can say so without a session. |
 //! | [`reminders`] | What members hand back, so that a node can find out what it has lost. |
 //! | [`replay`] | A removal that left no other member comes back from the settings backup. |
@@ -21,6 +22,7 @@ pub(crate) mod advance;
 pub(super) mod attestations;
 pub(super) mod backup_holders;
 pub(super) mod bootstrap_peer;
+pub(super) mod currency;
 pub(crate) mod doubt;
 pub(super) mod hearing;
 mod leavers;

@@ -1,18 +1,27 @@
 //! Which calls for help are open in a group, and who has been sent each.
 //!
 //! An SOS is what its messages [say together](Sos::merge), and is closed once any says so. The rows have no
-//! position: that is read from the archive, and expires there.
+//! position: that is read from the archive, and expires there. A closing then leaves a [`Stub`], since a caller who has
+//! missed it goes on renewing the call.
 //!
 //! As with [the brief](super::pins), a seat that was not sent something is [owed] a copy, by whoever has it. And a copy
 //! from someone who has gone is *hearsay*: it is shown as unconfirmed, until a member says anything of that call.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod words;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::words::OwnCall;
+use self::words::{Word, Words};
 use super::{archive, present::Present, sources, twins::Place};
 use crate::{
-    api::{Located, Message, OpenSos, Sos, SosStep, Source},
+    api::{Message, OpenSos, Sos, SosStep, Source},
+    codec,
     epochs::{header::Epoch, keyring},
     ids::{GroupId, MessageId, PersonId},
     records::{Key, Records, Table},
@@ -30,15 +39,21 @@ pub struct Note {
     is_marked: bool,
 }
 
-/// The notes of one SOS.
-struct Call(Vec<Note>);
+/// Enough to know a call again. It is too short to show whose that was.
+pub type Stub = [u8; 5];
 
-/// Takes in a message that has been sealed. Of marked ones it heeds only copies. It may be given again.
+/// The notes of one SOS.
+struct Call {
+    notes: Vec<Note>,
+    is_closed: bool,
+}
+
+/// Takes in a message that has been sealed. Of marked ones it heeds only copies, and the caller's own. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let is_marked = message.after_removal;
-    let Some(sos) = message.sos().filter(|it| !is_marked || it.step == SosStep::Copy) else {
-        return;
-    };
+    let is_heeded =
+        |it: &&Sos| !is_marked || it.step == SosStep::Copy || it.caller == message.sender;
+    let Some(sos) = message.sos().filter(is_heeded) else { return };
     let (key, marked) = (key(group, sos, place, is_marked), key(group, sos, place, true));
     if !is_marked && records.get::<Note>(&marked).is_some_and(|it| it.place == place) {
         records.erase_all(&marked);
@@ -65,8 +80,10 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
         Some(note) => records.put(&key, &Note { has_expired: true, ..note }),
         None => records.erase_all(&key),
     }
-    if records.scan::<Note>(&all, usize::MAX).iter().all(|it| it.has_expired) {
+    let left = records.scan::<Note>(&all, usize::MAX);
+    if !left.is_empty() && left.iter().all(|it| it.has_expired) {
         records.erase_all(&all);
+        records.put(&stubs(group).and(stub(sos)), &stub(sos));
     }
 }
 
@@ -84,6 +101,7 @@ pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
 /// The user has deleted all of them.
 pub fn forget_all(records: &mut Records, group: GroupId) {
     records.erase_all(&all(group));
+    records.erase_all(&stubs(group));
 }
 
 /// Whether the group has any message of an SOS.
@@ -93,12 +111,28 @@ pub fn has_any(records: &Records, group: GroupId) -> bool {
 
 /// Whether any has been sent and not closed.
 pub fn is_any_open(records: &Records, group: GroupId) -> bool {
-    Call::all(records, group).any(|it| !it.is_closed())
+    !unclosed(records, group).is_empty()
 }
 
-/// Whether a message that has been sealed closes this one.
-pub fn is_closed(records: &Records, group: GroupId, sos: &Sos) -> bool {
-    Call(records.scan(&of_call(group, sos), usize::MAX)).is_closed()
+/// The same of those in one person's name.
+pub fn has_open_by(records: &Records, group: GroupId, caller: PersonId) -> bool {
+    Call::under(records, group, &all(group).and(caller.0)).any(|it| !it.is_closed)
+}
+
+/// Those that have been sent and not closed.
+pub fn unclosed(records: &Records, group: GroupId) -> BTreeSet<Stub> {
+    Call::all(records, group).filter(|it| !it.is_closed).map(|it| stub(it.sos())).collect()
+}
+
+/// Those that a sealed message has ever closed.
+pub fn closed(records: &Records, group: GroupId) -> Vec<Stub> {
+    let kept = Call::all(records, group).filter(|it| it.is_closed).map(|it| stub(it.sos()));
+    kept.chain(records.scan(&stubs(group), usize::MAX)).collect()
+}
+
+/// That of a call.
+pub fn stub(sos: &Sos) -> Stub {
+    codec::hash("sos stub", &sos.name())
 }
 
 /// Where the messages are that count.
@@ -109,67 +143,61 @@ pub fn places(records: &Records, group: GroupId) -> impl Iterator<Item = Place> 
 
 /// For how long the longest-lived message that has this SOS open is kept. The highest number means for good.
 pub fn life_s(records: &Records, group: GroupId, sos: &Sos) -> Option<u32> {
-    let call = Call(records.scan(&of_call(group, sos), usize::MAX));
+    let call = Call::of(records, group, sos);
     let epochs = call.epochs(records, group, |it| !it.sos.step.closes());
     epochs.iter().map(|it| it.header.keep_s.unwrap_or(u32::MAX)).max()
 }
 
 /// Those that are open, the latest first. The user's messages that are `waiting` count already.
-pub fn open(present: Present, waiting: &[Message], unix_s: u64) -> Vec<OpenSos> {
-    let (records, group) = (present.records, present.group());
-    let own = Vec::from_iter(waiting.iter().filter_map(|it| Some((it.sos()?, it))));
-    let mut words = BTreeMap::<_, Vec<Word>>::new();
-    for call in Call::all(records, group).filter(|it| !it.is_closed()) {
-        words.insert(call.0[0].sos.name(), call.words(present));
-    }
-    for &(sos, message) in own.iter().filter(|it| !is_closed(records, group, it.0)) {
-        let word = Word::new(sos, message, None, unix_s);
-        words.entry(sos.name()).or_default().push(word);
-    }
-    let is_closing = |words: &&Vec<Word>| words.iter().any(|it| it.sos.step.closes());
-    let words = words.values().filter(|it| !is_closing(it));
-    let mut all = Vec::from_iter(words.filter_map(|it| view(present, it, unix_s)));
+///
+/// `clock` gives what someone's says now, if that has been known for all of the last so many seconds, or has been read since.
+pub fn open(
+    present: Present,
+    waiting: &[Message],
+    unix_s: u64,
+    clock: impl Fn(PersonId, u64) -> Option<u64>,
+) -> Vec<OpenSos> {
+    let calls = open_words(present, None, waiting, unix_s);
+    let mut all = Vec::from_iter(calls.map(|it| it.view(unix_s, &clock)));
     all.sort_by_key(|it| std::cmp::Reverse((it.sos.raised_at_unix_s, it.sos.id)));
     all
 }
 
-fn view(present: Present, words: &[Word], unix_s: u64) -> Option<OpenSos> {
-    let sos = merged(words)?;
-    let by_caller = |step| words.iter().find(|it| (it.sender, it.sos.step) == (sos.caller, step));
-    let message = by_caller(SosStep::Raise).or(by_caller(SosStep::Locate)).map(|it| it.id);
-    let located = sos.sighting.map(|sighting| {
-        let bearers = words.iter().filter(|it| it.sos.sighting == sos.sighting);
-        let since = bearers.map(|it| it.came_at_unix_s).fold(sighting.found_at_unix_s, u64::min);
-        Located {
-            person: sos.caller,
-            location: sighting.location,
-            age_s: unix_s.saturating_sub(since),
+/// Those of them that are in the user's name.
+pub fn own(present: Present, waiting: &[Message], unix_s: u64) -> Vec<OwnCall> {
+    open_words(present, Some(present.me), waiting, unix_s).map(|it| it.own_call(unix_s)).collect()
+}
+
+fn open_words<'a>(
+    present: Present<'a>,
+    caller: Option<PersonId>,
+    waiting: &[Message],
+    unix_s: u64,
+) -> impl Iterator<Item = Words<'a>> {
+    let (records, group) = (present.records, present.group());
+    let calls = Call::under(records, group, &caller.map_or(all(group), |it| all(group).and(it.0)));
+    let calls = calls.filter(|it| !it.is_closed).map(|it| (it.sos().name(), it.words(present)));
+    let mut calls = BTreeMap::from_iter(calls);
+    for (sos, message) in waiting.iter().filter_map(|it| Some((it.sos()?, it))) {
+        if caller.is_none_or(|it| it == sos.caller) && !Call::of(records, group, sos).is_closed {
+            calls.entry(sos.name()).or_default().push(Word::new(sos, message, None, unix_s));
         }
-    });
-    Some(OpenSos {
-        located,
-        message,
-        passed_on_by: message.is_none().then_some(words[0].sender),
-        is_unconfirmed: !words.iter().any(|it| it.confirms(present)),
-        sos,
-    })
+    }
+    let calls = calls.into_values().filter(|it| !it.iter().any(|it| it.sos.step.closes()));
+    calls.filter_map(move |it| Words::new(present, it))
 }
 
 /// This node's other messages of the call that one of its own is of, the earliest first.
 pub fn own_repeats(present: Present, message: MessageId) -> Vec<MessageId> {
-    let own = Call::all(present.records, present.group())
-        .filter(|it| !it.is_closed() && it.0[0].sos.caller == present.me)
-        .map(|it| it.words(present))
-        .find(|words| words.iter().any(|it| it.id == message));
-    let words = own.into_iter().flatten().filter(|it| it.sender == present.me && it.id != message);
-    words.map(|it| it.id).collect()
+    let mut own = open_words(present, Some(present.me), &[], 0).map(|it| it.callers_messages());
+    own.find(|it| it.contains(&message)).into_iter().flatten().filter(|&it| it != message).collect()
 }
 
 /// The copies that some of these members are owed.
 pub fn owed(present: Present, members: &[PersonId]) -> Vec<Sos> {
-    let owed = |call: Call| match call.is_closed() {
+    let owed = |call: Call| match call.is_closed {
         true => call.closing_owed(present, members),
-        false => call.copy_owed(present, members),
+        false => call.to_pass_on(present)?.copy_owed(members),
     };
     Call::all(present.records, present.group()).filter_map(owed).collect()
 }
@@ -186,53 +214,80 @@ pub fn left(
         let was_sent = |person| epochs.iter().any(|it| present.is_of_seat(person, it));
         (!members.iter().copied().any(was_sent)).then_some(())?;
         let to = Vec::from_iter(heirs.iter().copied().filter(|&it| !was_sent(it)));
-        Some((call.copy(present).filter(|_| !to.is_empty())?.0, to))
+        Some((call.to_pass_on(present).filter(|_| !to.is_empty())?.copy(), to))
     };
     Call::all(present.records, present.group()).filter_map(left).collect()
 }
 
 /// The copies of all that may be passed on.
 pub fn copies(present: Present) -> Vec<Sos> {
-    Call::all(present.records, present.group()).filter_map(|it| Some(it.copy(present)?.0)).collect()
+    Call::all(present.records, present.group())
+        .filter_map(|it| Some(it.to_pass_on(present)?.copy()))
+        .collect()
 }
 
 /// Whether this seat has been told nothing of a call.
 pub fn lacks(present: Present, sos: &Sos) -> bool {
-    let call = Call(present.records.scan(&of_call(present.group(), sos), usize::MAX));
-    !call.is_closed() && !call.words(present).iter().any(|it| it.is_of_own_seat(present))
+    let call = Call::of(present.records, present.group(), sos);
+    !call.is_closed && !call.words(present).iter().any(|it| it.is_of_own_seat(present))
+}
+
+impl Note {
+    fn closes(&self) -> bool {
+        self.sos.step.closes() && !self.is_marked
+    }
 }
 
 impl Call {
     fn all(records: &Records, group: GroupId) -> impl Iterator<Item = Call> {
-        let mut calls = BTreeMap::<_, Vec<Note>>::new();
-        for note in records.scan::<Note>(&all(group), usize::MAX) {
-            calls.entry(note.sos.name()).or_default().push(note);
-        }
-        calls.into_values().map(Call)
+        Call::under(records, group, &all(group))
     }
 
-    fn is_closed(&self) -> bool {
-        self.0.iter().any(|it| it.sos.step.closes())
+    fn under<'a>(
+        records: &'a Records,
+        group: GroupId,
+        prefix: &Key,
+    ) -> impl Iterator<Item = Call> + use<'a> {
+        let mut calls = BTreeMap::<_, Vec<Note>>::new();
+        for note in records.scan::<Note>(prefix, usize::MAX) {
+            calls.entry(note.sos.name()).or_default().push(note);
+        }
+        calls.into_values().map(move |notes| Call::new(records, group, stub(&notes[0].sos), notes))
+    }
+
+    fn of(records: &Records, group: GroupId, sos: &Sos) -> Call {
+        Call::new(records, group, stub(sos), records.scan(&of_call(group, sos), usize::MAX))
+    }
+
+    fn new(records: &Records, group: GroupId, stub: Stub, notes: Vec<Note>) -> Call {
+        let is_closed = notes.iter().any(Note::closes) || records.has(&stubs(group).and(stub));
+        Call { notes, is_closed }
+    }
+
+    /// Its name, if it has been found by its notes.
+    fn sos(&self) -> &Sos {
+        &self.notes[0].sos
     }
 
     /// Whoever may have read that it is open has to be sent a closing that is still kept.
     fn closing_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
         let (Present { records, keys, .. }, group) = (present, present.group());
         let opened = self.epochs(records, group, |it| !it.sos.step.closes());
-        let closed = self.epochs(records, group, |it| it.sos.step.closes());
+        let closed = self.epochs(records, group, Note::closes);
         let is_owed = |&person: &PersonId| {
             !closed.iter().any(|it| present.is_of_seat(person, it))
                 && opened.iter().any(|it| keys.keyring.is_reader(&it.roster, person))
         };
-        members.iter().any(is_owed).then(|| self.0[0].sos.next(SosStep::CopyClosed))
+        members.iter().any(is_owed).then(|| self.sos().next(SosStep::CopyClosed))
     }
 
-    /// The copy of all that may be passed on, and the messages that it follows from.
+    /// The messages whose word may be passed on.
     ///
     /// This node passes on nothing that may have been closed while it was out. Nor what a sender with more in their
     /// ledger has said: those whom that left out may be people whom they had removed, and no joiners.
-    fn copy(&self, present: Present) -> Option<(Sos, Vec<Word>)> {
-        (!self.is_closed()).then_some(())?;
+    /// Nor another's word that the user has called, which would then pass for the user's own.
+    fn to_pass_on<'a>(&self, present: Present<'a>) -> Option<Words<'a>> {
+        (!self.is_closed).then_some(())?;
         let mut words = self.words(present);
         words.retain(|Word { sealed, .. }| {
             sealed.as_ref().is_some_and(|(epoch, _)| {
@@ -240,29 +295,8 @@ impl Call {
             })
         });
         words.iter().any(|it| it.is_of_own_seat(present)).then_some(())?;
-        let hearsay = words.iter().find_map(|it| it.sos.source);
-        let source = hearsay.filter(|_| !words.iter().any(|it| it.confirms(present)));
-        Some((Sos { source, ..merged(&words)? }, words))
-    }
-
-    /// Each seat has to be sent that it is open, the last position, and every responder. The caller sends each something
-    /// of its own too, since only that brings it a receipt.
-    fn copy_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
-        let (all, words) = self.copy(present)?;
-        let is_lacked = |says: &dyn Fn(&Word) -> bool| {
-            let sent = words.iter().rev().filter(|it| says(it));
-            let epochs = Vec::from_iter(sent.filter_map(|it| Some(&it.sealed.as_ref()?.0)));
-            members.iter().any(|&person| !epochs.iter().any(|it| present.is_of_seat(person, it)))
-        };
-        let is_own_call = |it: &Word| {
-            (it.sender, all.caller) == (present.me, present.me)
-                && matches!(it.sos.step, SosStep::Raise | SosStep::Locate)
-                && it.is_of_own_seat(present)
-        };
-        (is_lacked(&|it| it.sos.sighting == all.sighting)
-            || all.responders.iter().any(|by| is_lacked(&|it| it.sos.responders.contains(by)))
-            || words.iter().any(is_own_call) && is_lacked(&|it| it.sender == present.me))
-        .then_some(all)
+        let words = Words::new(present, words)?;
+        (self.sos().caller != present.me || !words.callers_messages().is_empty()).then_some(words)
     }
 
     /// The epochs of some of its messages that are still here, the highest first.
@@ -272,12 +306,13 @@ impl Call {
         group: GroupId,
         is_meant: fn(&Note) -> bool,
     ) -> Vec<Arc<Epoch>> {
-        let notes = self.0.iter().filter(|it| !it.has_expired && is_meant(it));
-        let tags = std::collections::BTreeSet::from_iter(notes.map(|it| it.place.0));
+        let notes = self.notes.iter().filter(|it| !it.has_expired && is_meant(it));
+        let tags = BTreeSet::from_iter(notes.map(|it| it.place.0));
         tags.into_iter().rev().filter_map(|it| Some(keyring::load(records, group, it)?.0)).collect()
     }
 
     /// Hearsay is heeded only until this seat has been given the call by a member. An answer does not give its position.
+    /// A closing that is hearsay ends only what no member has spoken of.
     fn words(&self, present: Present) -> Vec<Word> {
         let (records, book, group) = (present.records, &present.keys.book, present.group());
         let read = |&Note { place, came_at_unix_s, is_marked, .. }: &Note| {
@@ -295,51 +330,20 @@ impl Call {
             }
             Some(word)
         };
-        let mut words = Vec::from_iter(self.0.iter().filter_map(read));
-        if words.iter().any(|it| it.confirms(present) && it.sos.step != SosStep::Respond) {
+        let mut words = Vec::from_iter(self.notes.iter().filter_map(read));
+        let is_ended = words.extract_if(.., |it| it.sos.step.closes()).count() > 0;
+        let mut confirmations = words.iter().filter(|it| it.confirms(present)).peekable();
+        if is_ended && confirmations.peek().is_none()
+            || confirmations.any(|it| it.sos.step != SosStep::Respond)
+        {
             words.retain(|it| it.sos.source.is_none());
         }
         words
     }
 }
 
-/// What one message says.
-struct Word {
-    sos: Sos,
-    id: MessageId,
-    sender: PersonId,
-    /// None while it waits in this node's outbox.
-    sealed: Option<(Arc<Epoch>, Place)>,
-    came_at_unix_s: u64,
-}
-
-impl Word {
-    fn new(
-        sos: &Sos,
-        message: &Message,
-        sealed: Option<(Arc<Epoch>, Place)>,
-        came_at_unix_s: u64,
-    ) -> Word {
-        Word { sos: sos.clone(), id: message.id, sender: message.sender, sealed, came_at_unix_s }
-    }
-
-    fn confirms(&self, present: Present) -> bool {
-        self.sos.source.is_none() && self.is_of_own_seat(present)
-    }
-
-    fn is_of_own_seat(&self, present: Present) -> bool {
-        self.sealed.as_ref().is_none_or(|(_, place)| present.is_of_own_seat(place.0))
-    }
-}
-
-/// The copy that says all that these do.
-fn merged(words: &[Word]) -> Option<Sos> {
-    let mut all = words.first()?.sos.next(SosStep::Copy);
-    for word in words {
-        debug_assert!(word.sos.name() == all.name() && !word.sos.step.closes());
-        all.merge(&word.sos);
-    }
-    Some(all)
+fn stubs(group: GroupId) -> Key {
+    Key::of(Table::Marker, group).and("ended sos")
 }
 
 fn all(group: GroupId) -> Key {
