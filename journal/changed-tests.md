@@ -1786,3 +1786,11 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 | `sos::a_call_that_crossed_its_callers_removal_…` | It demanded that nobody have the call. Now all must have it, confirmed, once its caller is back | The old demand was I1136. The next call must now be the only one at every member, and not at one |
 | `sos::a_call_that_nobody_has_heard_…`, with a removal | The others must show it as unconfirmed, where they had to lack it | The same. The caller's part is unchanged |
 | `sos_swarm`'s `half_erased` | It also sees a message that only its sender has yet to erase | Its sender's log has no epoch beside it, so seed 75 was judged 20 s too soon. Such a call is only put off, as the others are |
+
+## With one word on each group
+
+| test | change | why it is as strict |
+|---|---|---|
+| `requests::a_block_in_a_backup_gives_up_no_seat_…` | A group in which the user has written is no request after the restore | It had asserted I1006. The rest is as it was |
+| `requests::someone_who_is_blocked_cannot_put_a_user_back_…` | The kept group is no request. The inviter now writes, and only the earlier text is given | It had asserted I1010, and took `is_request` for silence. It now checks the silence itself |
+| The unit tests of `settings_backup` and of earlier releases' copies | They use the new types, and the latter has 0.4.0's groups too | The same assertions |

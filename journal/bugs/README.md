@@ -1329,3 +1329,19 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1138 | partly fixed | [An SOS's position had a false age](bug-an-sos-position-had-a-false-age.md) |
 | I1139 | fixed | [The log lacked an SOS, or its corrected position](bug-the-log-lacked-an-sos-or-its-place.md) |
 | I1140 | fixed | [`sos respond` said that the caller was told while the response waited](bug-sos-respond-said-the-caller-was-told.md) |
+| I1000 | fixed | [Deleting a group dropped the backup of its removal](bug-a-deletion-dropped-the-backup-of-a-removal.md) |
+| I1001 | fixed | [A lost disk undid a leave and a deletion](bug-a-lost-disk-undid-a-leave.md) |
+| I1002 | fixed | [The settings backup stayed with the old shift](bug-the-settings-backup-stayed-with-the-old-shift.md) |
+| I1003 | fixed | [Someone who only read had no settings backup](bug-someone-who-only-read-had-no-settings-backup.md) |
+| I1004 | fixed | [A block made a wiped node leave a group](bug-a-block-made-a-wiped-node-leave-a-group.md) |
+| I1005 | fixed | [A declined seat that fell erased the next](bug-a-declined-seat-that-fell-erased-the-next.md) |
+| I1006 | fixed | [A group that was accepted by a reply was a request again](bug-a-group-accepted-by-a-reply-was-a-request-again.md) |
+| I1007 | fixed | [A colleague's group was a request after a lost disk](bug-a-colleagues-group-was-a-request-after-a-lost-disk.md) |
+| I1008 | fixed | [Members who only read passed on no SOS and no brief](bug-members-who-only-read-passed-on-no-sos.md) |
+| I1009 | fixed | [With 350 MB free, a colleague's group got no SOS](bug-a-colleagues-group-was-deaf-with-350-mb-free.md) |
+| I1010 | fixed | [A blocked person hid a conversation that was kept](bug-a-blocked-person-hid-a-kept-conversation.md) |
+| I1011 | fixed | [After a lost disk the buzzer was silent for five minutes](bug-the-buzzer-was-silent-after-a-lost-disk.md) |
+| I1012 | fixed | [The manual's bot skipped what came while its disk was replaced](bug-the-bot-skipped-what-came-in-a-request.md) |
+| I1013 | fixed | [The deletion of a fallen seat was not backed up](bug-the-deletion-of-a-fallen-seat-was-not-backed-up.md) |
+| I1014 | fixed | [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md) |
+| I1015 | fixed | [Someone who was out kept to a side that had died](bug-a-former-member-kept-a-dead-side.md) |

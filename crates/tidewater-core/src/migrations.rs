@@ -25,6 +25,7 @@ mod pins;
 mod questions;
 mod tails;
 mod unowed;
+mod words;
 
 use crate::{
     ids::PersonId,
@@ -76,6 +77,7 @@ const STEPS: &[Step] = &[
     // To 18.
     |records| {
         calls::keep_the_last(records);
+        words::gather(records);
     },
 ];
 

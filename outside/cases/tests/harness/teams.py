@@ -1,14 +1,24 @@
 """Nodes that are in their groups already."""
 
+import time
+
 from .case import HOST, ROOT, need, ok, run
 from .node import Node, agree, free_port
 from .office import charter, folder_of
 
 
+def people(*names, **options):
+    return [Node(name, **options) for name in names]
+
+
+def settle(group, *nodes):
+    need(lambda: agree(group, nodes) and not any(it.view(group)["waiting"] for it in nodes))
+
+
 def team(name, *nodes):
     """A group of these nodes, in which all have agreed and may write."""
     group = nodes[0].found(name, *nodes[1:])
-    need(lambda: agree(group, nodes) and not any(it.view(group)["waiting"] for it in nodes))
+    settle(group, *nodes)
     return group
 
 
@@ -22,3 +32,21 @@ def kit_team(rows, words=("--no-admins",)):
     nodes = [Node(data=folder_of("kit", name), port=port) for name, port in ports.items()]
     need(lambda: all(node.is_in(it) for node, row in zip(nodes, rows, strict=True) for it in row[2].split(";")))
     return nodes
+
+
+def ringing(node):
+    return [it["id"] for it in node.get("/v1/alarms")["ringing"]]
+
+
+def lose_disk(node):
+    node.kill()
+    node.wipe()
+    node.start()
+
+
+def run_on(nodes, minutes):
+    """All run for so long, in leaps of five minutes. They need `shim=True`."""
+    for _ in range(minutes // 5):
+        for node in nodes:
+            node.run_on(300)
+        time.sleep(4)

@@ -56,6 +56,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             | Happening::Standing(Standing::Joining)
             | Happening::Parted(_)
             | Happening::Briefed
+            | Happening::Request(_)
             | Happening::Asked => {}
             Happening::Standing(_)
             | Happening::Named(_)

@@ -196,7 +196,7 @@ impl Node {
 
     /// A stranger neither rings the user nor closes what does.
     fn heeds(&self, group: &Group) -> bool {
-        !self.consent.hides(group) && !self.consent.is_request(&self.cx, &self.groups, group)
+        self.consent.is_own(&self.cx, &self.groups, group)
     }
 
     /// The calls that any of the user's groups has closed. It reads them all, so ask once for many calls.

@@ -1,5 +1,10 @@
 //! This node's own [settings backup](crate::settings_backup): noting what the user does, leaving copies of that with
 //! its *backup holders*, and acting on those that come back.
+//!
+//! Copies follow from the state. They go whenever what they would say, or who is fit to hold them, differs from what has
+//! been acknowledged. What the user does only says how soon that is looked at.
+
+mod old_copies;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +13,7 @@ use std::{
 
 use super::{
     Node,
-    consent::{self, Consent},
+    consent::{self, Change, Consent},
     enrolled,
     groups::Groups,
     placed_marks::{self, Marked, PlacedMarks},
@@ -52,7 +57,7 @@ impl Node {
             }
         }
         for (group, read) in marks {
-            self.settings_backups.note(&mut self.cx, group, Notes { read, ..Notes::default() });
+            self.settings_backups.raise(&mut self.cx, group, Notes { read, stamp: now.unix_s });
         }
     }
 
@@ -77,28 +82,36 @@ impl Node {
 /// By backup holder: its life when it last answered, and the copy that it then had.
 type BackupHolders = BTreeMap<PersonId, (Life, CopyId)>;
 
-/// What a copy has. It may end after any part, as those of earlier releases do, and the rest is then empty.
-type Contents = ((PersonId, SettingsBackup, Heard), (Marks, PlacedMarks, enrolled::List), Past);
+/// What a copy has. It names its backup holder, so that one can't pass for several.
+type Contents = (PersonId, SettingsBackup, Heard, Rest, Past);
+type Rest = (Marks, PlacedMarks, enrolled::List);
+/// The tails, and how far deleted groups had been shown.
+type Past = (Vec<(GroupId, Tail)>, Vec<bygones::Count>);
 
-/// The seats that release 0.3.0 named in place of tails, the tails, and how far deleted groups had been shown.
-type Past = (Vec<(GroupId, PersonId, u32)>, Vec<(GroupId, Tail)>, Vec<bygones::Count>);
+/// What copies are sealed under.
+const LABEL: &str = "settings backup";
 
 /// This node's settings backup, and those of others.
 pub struct SettingsBackups {
+    /// All but the words on groups, which [`Consent`] has.
     own: SettingsBackup,
     safe: Safe,
     backup_holders: BackupHolders,
     /// Those who were last sent a copy. Nobody else's answer counts.
     asked: Vec<PersonId>,
-    /// When copies next go out, unless all backup holders have the latest; and the wait after that.
-    due_at: Option<Instant>,
-    wait: Duration,
+    /// When copies next go to those who lack the latest, and how many tries have found too few holders.
+    due_at: Instant,
+    tries: u32,
+    /// How many people were fit to hold one, when there were last too few holders.
+    fit: usize,
+    /// Whether there is news that is not to wait for leisure, though the last copies are acknowledged.
+    is_changed: bool,
     /// Whether the next copies go out even if the air is short.
     is_pressing: bool,
-    /// How long the last copies take at [`tuning::SETTINGS_BACKUP_BYTES_PER_S`].
-    rest: Duration,
-    /// Answers that a sync has yet to make true.
-    answers: BTreeMap<PersonId, (SyncMark, Deposit)>,
+    /// When the copies so far will have been paid off at [`tuning::SETTINGS_BACKUP_BYTES_PER_S`].
+    paid_at: Instant,
+    /// Answers that a sync has yet to make true, each of the life in which it was given.
+    answers: BTreeMap<PersonId, (SyncMark, Life, Deposit)>,
     /// Those whom the user has blocked or unblocked in this run, which is later than any copy.
     decided: BTreeSet<PersonId>,
     /// The same for those reported lost or found.
@@ -107,6 +120,8 @@ pub struct SettingsBackups {
     recalled: Vec<PersonId>,
     /// Those who have handed back a copy in this run.
     witnesses: BTreeSet<PersonId>,
+    /// Whether any of their copies has had the user's word on all groups.
+    has_all_words: bool,
     /// How many copies have brought news in this run.
     recalls: u64,
 }
@@ -116,12 +131,12 @@ impl SettingsBackups {
         let blocks = records.scan(&key("block"), usize::MAX).into_iter().collect();
         let groups = records.scan(&key("group"), usize::MAX).into_iter().collect();
         let reports = records.scan(&key("report"), usize::MAX).into_iter().collect();
-        let mut own = SettingsBackup { blocks, groups, reports };
+        let mut own = SettingsBackup { blocks, groups, reports, ..SettingsBackup::default() };
         for person in reported::all(records) {
             own.reports.entry(person).or_insert(Block { is_blocked: true, ..Block::default() });
         }
-        for person in consent.blocked() {
-            let name = records.get(&consent::blocked_name_key(person));
+        for person in consent.blocks.all() {
+            let name = records.get(&consent::blocks::name_key(person));
             own.blocks.entry(person).or_insert(Block { stamp: 0, is_blocked: true, name });
         }
         SettingsBackups {
@@ -129,40 +144,43 @@ impl SettingsBackups {
             safe: Safe::load(records),
             backup_holders: records.get(&key("trustees")).unwrap_or_default(),
             asked: Vec::new(),
-            due_at: Some(now + tuning::SETTINGS_BACKUP_LEISURE),
-            wait: tuning::SETTINGS_BACKUP_WAITS.0,
+            due_at: now + tuning::SETTINGS_BACKUP_LEISURE,
+            tries: 0,
+            fit: usize::MAX,
+            paid_at: now,
+            is_changed: false,
             is_pressing: false,
-            rest: Duration::ZERO,
             answers: BTreeMap::new(),
             decided: BTreeSet::new(),
             reported: BTreeSet::new(),
             recalled: Vec::new(),
             witnesses: BTreeSet::new(),
+            has_all_words: false,
             recalls: 0,
         }
     }
 
     /// The user has shut someone or something out, or undone that. It is rare, and is on no other disk.
-    pub fn insist(&mut self, now: Instant) {
+    fn insist(&mut self, now: Instant) {
         self.is_pressing = true;
         self.hasten(now);
     }
 
     /// Something is worth copies as soon as there is air for them.
-    pub fn hasten(&mut self, now: Instant) {
-        (self.due_at, self.wait) = (Some(now), tuning::SETTINGS_BACKUP_WAITS.0);
+    fn hasten(&mut self, now: Instant) {
+        (self.due_at, self.tries) = (self.due_at.min(now), 0);
     }
 
     /// The user has marked an entry, and may mark more.
     pub fn send_soon(&mut self, now: Instant) {
-        let at = now + tuning::SETTINGS_BACKUP_WAITS.0.max(self.rest);
-        self.due_at = Some(self.due_at.map_or(at, |it| it.min(at)));
+        let at = self.paced(now + tuning::SETTINGS_BACKUP_WAITS.0);
+        (self.due_at, self.is_changed) = (self.due_at.min(at), true);
     }
 
     /// The user has blocked someone, or unblocked them.
     pub fn note_block(&mut self, cx: &mut Context, person: PersonId, is_blocked: bool) {
         let stamp = Block::stamp_after(self.own.blocks.get(&person), cx.unix_s);
-        let name = cx.records.get(&consent::blocked_name_key(person));
+        let name = cx.records.get(&consent::blocks::name_key(person));
         self.put_block(cx, person, Block { stamp, is_blocked, name });
         self.decided.insert(person);
         self.insist(cx.now);
@@ -173,6 +191,7 @@ impl SettingsBackups {
         &mut self,
         cx: &mut Context,
         groups: &mut Groups,
+        consent: &mut Consent,
         peer: PersonId,
         frame: &Frame,
     ) {
@@ -184,17 +203,13 @@ impl SettingsBackups {
                 if self.backup_holders.get(&peer).is_some_and(|it| it.0 != life) {
                     self.backup_holders.remove(&peer);
                     cx.records.put(&key("trustees"), &self.backup_holders);
-                    self.send_at_leisure(cx.now);
+                    self.send_soon(cx.now);
                 }
             }
-            Frame::Bulletin(_)
-                if cx.spread.has_chosen(peer) && !papers::has_heard(&cx.records, peer) =>
-            {
-                self.send_at_leisure(cx.now);
-            }
             Frame::SettingsBackup(life, deposit) if !cx.organisation.is_revoked(peer) => {
-                if let Some(answer) = self.on_deposit(cx, groups, (peer, *life), deposit) {
-                    self.answers.insert(peer, (cx.records.sync_soon(), answer));
+                if let Some(answer) = self.on_deposit(cx, groups, consent, (peer, *life), deposit) {
+                    self.answers
+                        .insert(peer, (cx.records.sync_soon(), cx.lives.mark.life(), answer));
                 }
             }
             _ => {}
@@ -203,37 +218,59 @@ impl SettingsBackups {
 
     /// Sends the answers that are true by now.
     pub fn on_synced(&mut self, cx: &mut Context) {
-        let due = self.answers.extract_if(.., |_, (mark, _)| cx.records.is_synced(*mark));
-        Vec::from_iter(due).into_iter().for_each(|(peer, (_, answer))| say(cx, peer, answer));
+        let due = self.answers.extract_if(.., |_, (mark, ..)| cx.records.is_synced(*mark));
+        Vec::from_iter(due)
+            .into_iter()
+            .for_each(|(peer, (_, life, answer))| say(cx, peer, life, answer));
     }
 
-    /// Brings the settings backup and the node level with each other, and sends what is due.
-    pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups, consent: &mut Consent) {
+    /// Gives the rest of the node what copies have brought.
+    pub fn hand_on(&mut self, cx: &mut Context, groups: &mut Groups, consent: &mut Consent) {
         self.recalled.drain(..).for_each(|person| groups.on_report(cx, person));
-        for id in groups.ids() {
-            let accepted = groups.get(id).ok().and_then(|it| it.accepted_seat());
-            self.note(cx, id, Notes { accepted, ..Notes::default() });
-            self.own.groups.get(&id).inspect(|notes| consent.recall_group(cx, groups, id, notes));
-        }
-        for (id, generation) in consent.seats_given_up() {
-            self.note(cx, id, Notes { given_up: Some(generation), ..Notes::default() });
-        }
-        if groups.iter().filter(|it| self.is_kept(it.id()) && it.note_tail(cx)).count() > 0 {
-            self.hasten(cx.now);
-        }
         if !self.witnesses.is_empty() {
             // One backup holder may serve an old copy, and one who has not been heard may have a newer.
             let is_sure = self.witnesses.len() > 1 && !groups.iter().any(|it| it.is_in_doubt());
             for (&person, block) in &self.own.blocks {
-                consent.recall_block(&mut cx.records, person, block, is_sure);
+                consent.blocks.recall(
+                    &mut cx.records,
+                    person,
+                    block,
+                    (is_sure, self.has_all_words),
+                );
             }
             self.witnesses.retain(|_| !is_sure);
         }
+    }
+
+    /// Members may have come or gone. A backup holder who has gone is replaced, and so is one who was lacking.
+    /// One who is only down may be asleep, and is replaced at leisure.
+    pub fn review_holders(&mut self, cx: &Context, groups: &Groups) {
+        if self.backup_holders.keys().any(|&it| !groups.is_with(cx.me, it)) {
+            self.hasten(cx.now);
+        } else if self.tries > 0 && self.asked.is_empty() {
+            let fit = cx.view().in_reach().filter(|&it| is_fit(cx, groups, &self.own, it)).count();
+            (std::mem::replace(&mut self.fit, fit) < fit).then(|| self.hasten(cx.now));
+        }
+    }
+
+    /// Sends what is due.
+    pub fn poll(&mut self, cx: &mut Context, groups: &Groups, consent: &mut Consent) {
+        match consent.take_change() {
+            Some(Change::GivenUp) => self.insist(cx.now),
+            Some(Change::Accepted) => self.hasten(cx.now),
+            // Others can make any number of those.
+            Some(Change::Vouched) if self.paced(cx.now) == cx.now => self.hasten(cx.now),
+            Some(Change::Vouched) => self.send_soon(cx.now),
+            None => {}
+        }
+        if std::mem::take(&mut cx.has_new_tail) {
+            self.insist(cx.now);
+        }
         self.safe.poll(cx);
         let has_air = || cx.view().has_room(Demand::Deferrable) && !cx.view().is_congested();
-        if self.due_at.is_some_and(|at| at <= cx.now) && (self.is_pressing || has_air()) {
+        if self.due_at <= cx.now && (self.is_pressing || has_air()) {
             self.is_pressing = false;
-            self.send(cx, groups);
+            self.send(cx, groups, consent);
         }
     }
 
@@ -242,6 +279,7 @@ impl SettingsBackups {
         &mut self,
         cx: &mut Context,
         groups: &mut Groups,
+        consent: &mut Consent,
         (peer, life): (PersonId, Life),
         deposit: &Deposit,
     ) -> Option<Deposit> {
@@ -251,25 +289,28 @@ impl SettingsBackups {
                 let is_kept = self.safe.keep(&mut cx.records, (peer, life), copy, is_colleague);
                 return is_kept.then(|| Deposit::Kept(id_of(copy)));
             }
-            // A copy names its backup holder, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let ((backup_holder, copy, heard), (marks, mut placed, people), past) =
+                let (backup_holder, copy, heard, (marks, mut placed, people), past) =
                     open(&cx.identity, copy)?;
-                (backup_holder == peer).then(|| self.merge(cx, copy))?;
+                (backup_holder == peer).then(|| self.merge(cx, consent, copy))?;
+                let is_kept = |id| !consent.word(id).is_deleted();
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
                 met.retain(|it| heard.contains(&codec::prefix(&it.0)));
                 cx.await_colleagues(met);
-                for (group, marks) in marks.into_iter().filter(|it| self.is_kept(it.0)) {
+                for (group, marks) in marks.into_iter().filter(|it| is_kept(it.0)) {
                     for (entry, mark) in marks {
                         activities::take(&mut cx.records, (group, entry), mark);
                     }
                 }
-                placed.retain(|&group, _| self.is_kept(group));
+                placed.retain(|&group, _| is_kept(group));
                 placed_marks::keep(&mut cx.records, placed);
                 enrolled::recall(&mut cx.records, people);
-                recall_past(cx, groups, past);
+                recall_past(cx, groups, consent, past);
                 self.witnesses.insert(peer);
+                self.hand_on(cx, groups, consent);
+                consent.knows_blocks = true;
+                consent.follow_all(cx, groups);
                 cx.backup_holders.on_copy(&mut cx.records, cx.own.profile().card, peer);
                 groups.settle_woken(cx);
                 return Some(Deposit::Taken);
@@ -277,9 +318,8 @@ impl SettingsBackups {
             Deposit::Kept(id) if self.asked.contains(&peer) => {
                 self.asked.retain(|&it| it != peer);
                 self.backup_holders.insert(peer, (life, *id));
-                if self.asked.is_empty() && self.due_at > Some(cx.now) {
-                    (self.due_at, self.wait) = (None, tuning::SETTINGS_BACKUP_WAITS.0);
-                    self.send_at_leisure(cx.now);
+                if self.asked.is_empty() && self.due_at > cx.now && !self.is_changed {
+                    self.rest_until_next(cx.now);
                 }
                 cx.records.put(&key("trustees"), &self.backup_holders);
             }
@@ -289,24 +329,18 @@ impl SettingsBackups {
         None
     }
 
-    /// Whether the user has not deleted a group, or has accepted it since.
-    fn is_kept(&self, group: GroupId) -> bool {
-        self.own
-            .groups
-            .get(&group)
-            .is_none_or(|it| it.given_up.is_none() || it.accepted > it.given_up)
-    }
-
     /// The marks for a copy. A backup holder's would outlast an expiry, so it has no ID from a group that has one.
     fn marks(
         &self,
         cx: &mut Context,
         groups: &Groups,
         own: &SettingsBackup,
+        consent: &Consent,
     ) -> (Marks, PlacedMarks) {
-        let ids = BTreeSet::from_iter(self.own.groups.keys().copied().chain(groups.ids()));
+        let ids = self.own.groups.keys().chain(consent.words().keys()).copied();
+        let ids = BTreeSet::from_iter(ids.chain(groups.ids()));
         let mut all = Vec::new();
-        for id in ids.into_iter().filter(|&id| self.is_kept(id)) {
+        for id in ids.into_iter().filter(|&id| !consent.word(id).is_deleted()) {
             // Nothing is known of one that is only on the disk.
             let may_expire = groups.get(id).map_or(groups.is_on_disk(id), |it| it.is_expiring());
             if may_expire || placed_marks::has_any(&cx.records, id) {
@@ -321,7 +355,9 @@ impl SettingsBackups {
         placed_marks::fit(own, all)
     }
 
-    fn merge(&mut self, cx: &mut Context, copy: SettingsBackup) {
+    fn merge(&mut self, cx: &mut Context, consent: &mut Consent, copy: SettingsBackup) {
+        self.has_all_words |= !copy.lacks_words;
+        copy.words.into_iter().for_each(|(id, word)| consent.recall(cx, id, word));
         for (id, notes) in copy.groups {
             self.recalls += u64::from(self.raise(cx, id, notes));
         }
@@ -344,19 +380,11 @@ impl SettingsBackups {
         cx.records.put(&key("report").and(person.0), &(person, &report));
         reported::note(&mut cx.records, person, report.is_blocked);
         self.own.reports.insert(person, report);
-        self.send_at_leisure(cx.now);
     }
 
     fn put_block(&mut self, cx: &mut Context, person: PersonId, block: Block) {
         cx.records.put(&key("block").and(person.0), &(person, &block));
         self.own.blocks.insert(person, block);
-        self.send_at_leisure(cx.now);
-    }
-
-    fn note(&mut self, cx: &mut Context, id: GroupId, notes: Notes) {
-        if notes != Notes::default() {
-            self.raise(cx, id, Notes { stamp: cx.unix_s, ..notes });
-        }
     }
 
     fn raise(&mut self, cx: &mut Context, id: GroupId, notes: Notes) -> bool {
@@ -364,89 +392,95 @@ impl SettingsBackups {
         let is_new = own.merge(notes);
         if is_new {
             cx.records.put(&key("group").and(id.0), &(id, own));
-            self.send_at_leisure(cx.now);
         }
         is_new
     }
 
-    fn send_at_leisure(&mut self, now: Instant) {
-        self.due_at.get_or_insert(now + tuning::SETTINGS_BACKUP_LEISURE.max(self.rest));
+    /// That time, or the first after it at which the copies so far leave credit for more.
+    fn paced(&self, at: Instant) -> Instant {
+        at + (self.paid_at - at).saturating_sub(tuning::SETTINGS_BACKUP_CREDIT)
+    }
+
+    /// All who were asked have the latest copy.
+    fn rest_until_next(&mut self, now: Instant) {
+        self.due_at = self.paced(now + tuning::SETTINGS_BACKUP_LEISURE);
+        if self.backup_holders.len() >= tuning::BACKUP_HOLDERS {
+            self.tries = 0;
+        }
     }
 
     /// Sends the latest copy to the backup holders who lack it, and to colleagues in reach in place of those who are gone.
-    fn send(&mut self, cx: &mut Context, groups: &Groups) {
-        let own = self.own.abridged();
+    fn send(&mut self, cx: &mut Context, groups: &Groups, consent: &Consent) {
+        let own = SettingsBackup { words: consent.words().clone(), ..self.own.clone() }.abridged();
         let heard = cx.spread.contacts.iter().filter(|&&it| papers::has_heard(&cx.records, it));
         let heard = BTreeSet::from_iter(heard.map(|it| codec::prefix(&it.0)));
         let heard = Heard::from_iter(heard.into_iter().take(tuning::CONTACTS));
-        let marks = self.marks(cx, groups, &own);
+        let marks = self.marks(cx, groups, &own, consent);
         let taken = codec::encode(&(&own, &marks)).len() + size_of::<u16>();
         let room = &mut tuning::MOST_SETTINGS_BACKUP_BYTES.saturating_sub(taken);
-        let rest = (marks, codec::fitting(enrolled::all(&cx.records), room));
-        let tails = replay::some(&mut cx.records, |id| self.is_kept(id));
-        let mut deleted = Vec::from_iter(own.groups.iter().filter(|it| it.1.given_up.is_some()));
+        let rest: Rest = (marks.0, marks.1, codec::fitting(enrolled::all(&cx.records), room));
+        let tails = replay::some(cx, |id| consent.word(id).given_up.is_some());
+        let mut deleted = Vec::from_iter(own.words.iter().filter(|it| it.1.given_up.is_some()));
         deleted.sort_by_key(|it| std::cmp::Reverse(it.1.stamp));
         let shown = deleted.into_iter().flat_map(|it| bygones::list(&cx.records, *it.0));
-        let past: Past = (Vec::new(), tails, codec::fitting(shown, room));
-        let has_no_past = past.1.is_empty() && past.2.is_empty();
-        let has_no_rest = rest == Default::default() && has_no_past;
-        let has_any = own != SettingsBackup::default() || !has_no_rest;
-        let copy_for = |cx: &Context, backup_holder| match has_no_rest {
-            true => {
-                Bytes::from(cx.identity.seal_for_self("keepsake", &(backup_holder, &own, &heard)))
-            }
-            false if has_no_past => Bytes::from(
-                cx.identity.seal_for_self("keepsake", &(backup_holder, &own, &heard, &rest)),
-            ),
-            false => Bytes::from(
-                cx.identity.seal_for_self("keepsake", &(backup_holder, &own, &heard, &rest, &past)),
-            ),
+        let past: Past = (tails, codec::fitting(shown, room));
+        let has_any =
+            own != SettingsBackup::default() || rest != Rest::default() || !past.0.is_empty();
+        let copy_for = |cx: &Context, backup_holder| {
+            Bytes::from(
+                cx.identity.seal_for_self(LABEL, &(backup_holder, &own, &heard, &rest, &past)),
+            )
         };
-        let is_fit = |it| {
-            groups.is_with(cx.me, it)
-                && cx.view().reach(it) != Reach::Down
-                && !self.own.blocks.get(&it).is_some_and(|it| it.is_blocked)
-                && !self.own.reports.get(&it).is_some_and(|it| it.is_blocked)
-        };
+        let is_fit = |it| is_fit(cx, groups, &self.own, it);
         self.backup_holders.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
         let mut others = Vec::from_iter(
             cx.view().in_reach().filter(|&it| is_fit(it) && !self.backup_holders.contains_key(&it)),
         );
-        others.sort_by_cached_key(|it| {
-            codec::hash::<8, _>("trustee", &(cx.me, it, self.wait.as_secs()))
-        });
+        self.fit = self.backup_holders.len() + others.len();
+        others.sort_by_cached_key(|it| codec::hash::<8, _>("trustee", &(cx.me, it, self.tries)));
         others.truncate(tuning::BACKUP_HOLDERS.saturating_sub(self.backup_holders.len()));
         // A whole site begins together, and its first copies would fill its link for seconds.
-        let is_early = |it: &mut PersonId| {
-            self.wait == tuning::SETTINGS_BACKUP_WAITS.0 && cx.view().is_abroad(*it)
-        };
+        let is_early = |it: &mut PersonId| self.tries == 0 && cx.view().is_abroad(*it);
         let is_put_off = others.extract_if(.., is_early).count() > 0;
         let behind =
             self.backup_holders.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
         self.asked = behind.map(|(&it, _)| it).chain(others).filter(|_| has_any).collect();
-        let bytes = (codec::encode(&(&own, &rest, &past)).len() - 4) * tuning::BACKUP_HOLDERS;
-        self.rest = Duration::from_secs((bytes / tuning::SETTINGS_BACKUP_BYTES_PER_S) as u64);
+        let bytes = codec::encode(&(&own, &rest, &past)).len() * self.asked.len();
+        let cost = Duration::from_secs((bytes / tuning::SETTINGS_BACKUP_BYTES_PER_S) as u64);
+        self.paid_at = self.paid_at.clamp(cx.now, cx.now + tuning::SETTINGS_BACKUP_CREDIT) + cost;
         let is_done = self.asked.is_empty() && self.backup_holders.len() >= tuning::BACKUP_HOLDERS;
-        let wait = self.wait.max(self.rest)
-            + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
-        self.due_at = (!is_done && has_any).then_some(cx.now + wait);
-        self.wait = (2 * self.wait).min(tuning::SETTINGS_BACKUP_LEISURE);
+        let wait = tuning::SETTINGS_BACKUP_WAITS.0.saturating_mul(2u32.saturating_pow(self.tries));
+        let wait = wait.min(tuning::SETTINGS_BACKUP_LEISURE);
+        self.due_at =
+            self.paced(cx.now + wait + wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64);
+        (self.tries, self.is_changed) = (self.tries.saturating_add(1), false);
+        if is_done || !has_any {
+            self.tries = 0;
+            self.rest_until_next(cx.now);
+        }
         for backup_holder in self.asked.clone() {
-            say(cx, backup_holder, Deposit::Keep(copy_for(cx, backup_holder)));
+            say(
+                cx,
+                backup_holder,
+                cx.lives.mark.life(),
+                Deposit::Keep(copy_for(cx, backup_holder)),
+            );
         }
     }
 }
 
-/// An empty list is one zero, so zeros stand for the parts that a copy lacks.
 fn open(identity: &Identity, copy: &Bytes) -> Option<Contents> {
-    let bytes = [identity.open_own_bytes("keepsake", copy)?, vec![0; 8]].concat();
-    Some(codec::decode_start(&bytes)?.0)
+    identity.open_own(LABEL, copy).or_else(|| old_copies::open(identity, copy))
 }
 
-fn recall_past(cx: &mut Context, groups: &mut Groups, (ended, mut tails, shown): Past) {
-    let unsigned =
-        |(id, person, seat)| (id, Tail { ended: vec![(person, seat)], updates: Vec::new() });
-    tails.extend(ended.into_iter().map(unsigned));
+fn recall_past(cx: &mut Context, groups: &mut Groups, consent: &Consent, (mut tails, shown): Past) {
+    for (id, tail) in &mut tails {
+        // Once the doubt has ended, the user may have gone on in that seat. They are then asked.
+        let is_late = groups.get(*id).is_ok_and(|it| !it.is_in_doubt());
+        if is_late || consent.word(*id).given_up.is_none_or(|it| it.is_over) {
+            tail.drop_leave(cx.me);
+        }
+    }
     let ids = BTreeSet::from_iter(tails.iter().map(|it| it.0).chain(shown.iter().map(|it| it.0)));
     tails.into_iter().for_each(|(id, tail)| replay::recall(cx, id, tail));
     let news = shown.into_iter().filter(|&it| bygones::recall(&mut cx.records, it));
@@ -456,36 +490,19 @@ fn recall_past(cx: &mut Context, groups: &mut Groups, (ended, mut tails, shown):
     ids.into_iter().for_each(|id| _ = groups.with(cx, id, Group::on_settings_backup));
 }
 
+/// Whether someone is to be given a copy.
+fn is_fit(cx: &Context, groups: &Groups, own: &SettingsBackup, person: PersonId) -> bool {
+    groups.is_with(cx.me, person)
+        && cx.view().reach(person) != Reach::Down
+        && ![&own.blocks, &own.reports]
+            .iter()
+            .any(|it| it.get(&person).is_some_and(|it| it.is_blocked))
+}
+
 fn id_of(copy: &Bytes) -> CopyId {
     codec::hash("keepsake", copy)
 }
 
 fn key(name: &str) -> Key {
     Key::own(Table::SettingsBackup).and(name)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_copies_of_earlier_releases_open_whole() {
-        let (identity, none) = (Identity::from_secret(&[1; 32]), Vec::<()>::new());
-        let (backup_holder, person, group) =
-            (PersonId([2; 32]), PersonId([3; 32]), GroupId([4; 20]));
-        let opened = |copy: Vec<u8>| open(&identity, &copy.into()).expect("it opens");
-        let blocks = vec![(person, (7u64, true, Some("Lou")))];
-
-        let (start, ..) =
-            opened(identity.seal_for_self("keepsake", &(backup_holder, &blocks, &none)));
-        assert_eq!((start.0, start.1.blocks[&person].stamp), (backup_holder, 7), "0.2.0");
-
-        let start = (backup_holder, (&none, &none, &blocks), vec![[5u8; 6]]);
-        let rest = ((&none, &none), vec![(person, ("Lou", "Medic"))]);
-        let ended = vec![(group, person, 1u32)];
-        let (start, rest, past) =
-            opened(identity.seal_for_self("keepsake", &(start, rest, &ended)));
-        assert_eq!((start.1.reports[&person].stamp, start.2), (7, vec![[5; 6]]), "0.3.0");
-        assert_eq!((rest.2[0].0, past.0), (person, ended));
-    }
 }

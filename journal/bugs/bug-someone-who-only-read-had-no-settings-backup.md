@@ -1,0 +1,23 @@
+# Someone who only read had no settings backup
+
+**Fixed.** Leak. I1003. Found by an outside test.
+
+## How it showed
+
+A lost disk undid a removal and a block, with three fellow members in reach.
+
+## Cause
+
+Copies were left with, and kept for, members of touched groups alone.
+
+## Fix
+
+Both sides ask whether the group is the user's. [The design](../consent.md) has the whole.
+
+## Cost
+
+Each member of a colleague's new group sends three copies of its backup, when there is air.
+
+## Test
+
+`consent::members_who_only_read_have_settings_backups_and_keep_them`.

@@ -1,0 +1,44 @@
+# Whether a group is the user's
+
+**Problem.** Outside tests found thirteen bugs with one cause (I1000 to I1012). A group could be the user's in three ways: touched, vouched for by a colleague, or written in. Each part of the node asked about another one or two of those, and the settings backup copied only the first, and only on some events.
+So after one lost disk a removed member read on, a group was left or erased unasked, or no SOS rang.
+
+## The design
+
+- **One word for each group** ([`Word`](../crates/tidewater-messages/src/settings_backup/word.rs)), which the backup copies as it is. **One test** of it, `Consent::is_own`. The quota, joiners, backup holders, alarms and the SOS go by that, and a change logs an event.
+- **Copies follow from the state.** Every ten minutes, and when a holder leaves, what would be sent is compared with what is acknowledged. What the user does only brings that forward.
+- **What is recalled signs no leave.** It replays the user's own signed one, hides, or asks. It erases only a group whose deleted seat has ended, since the user has asked for just that.
+
+## How to name a seat
+
+| option | outcome |
+|---|---|
+| By its generation (0.4.0) | A seat that fell has the generation of the next (I1005) |
+| Each by its join | Not built. Of two concurrent joins either may come to be first, so an accepted seat would become a request again. And acceptance is meant to outlast a removal by someone else |
+| Only the last word, by the wall clock | Not built. A wiped node vouches for a colleague's group at once, which would overrule its deletion |
+| **A seat that is given up by its join and a stamp; own seats by their generations, since the last deletion** | Chosen. Copies merge in any order |
+
+## A block that comes back
+
+The seat may have been the user's before the block, or the block lifted since.
+
+| option | outcome |
+|---|---|
+| Decline once two holders agree (0.4.0) | Leaves shared groups (I1004), and would go on doing so by any copy of 0.4.0 |
+| Make a request of each seat that names an earlier card | Built. In 7 of the swarm's first 100 stories a blocked person's waiting invitation appeared after the loss |
+| **Hide it if a copy has the word on all groups, else make a request** | Chosen. Nothing is left or erased, and to lift the block shows it as a request |
+
+A first version vouched for a colleague's seat before the blocks were back, and so let a blocked one in for good (seeds 16 and 158). That now waits for a copy.
+
+## A leave that comes back
+
+To sign it anew would be to leave unasked, and could put out guests. To replay it at any time would throw out someone who has since worked there for days. So it is replayed only if its copy comes during the doubt. Otherwise the group is a request, until one tap.
+
+## Pacing
+
+Retries had waited as long as the last copies took at 5 bytes a second, which is 12 minutes with one tail. A new shift that accepted five seconds after the first try had no copy for that long. All copies now draw on one budget with an hour's credit.
+
+## Random stories
+
+`consent_swarm` runs each story twice, with lost disks and with restarts in their place, and compares the groups, members, messages and blocks. It allows two differences: a group that no other member has may be gone, and an invitation that a recalled block has hidden stands, and is heard if the block is lifted.
+It found I1013 and I1014.
