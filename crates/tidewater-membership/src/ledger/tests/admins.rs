@@ -150,3 +150,51 @@ fn an_office_passes_only_by_a_succession_that_follows_its_authors_join() {
     }
     assert_eq!(admins_after(&admin, (old, own)), None);
 }
+
+#[test]
+fn a_time_that_a_fallen_guest_has_chosen_is_overruled_in_any_order() {
+    let cast = Cast::new(3);
+    let join = cast.sign(0, &cast.founding, &[&cast.founding], cast.join(&[1]));
+    let removal = cast.sign(0, &cast.founding, &[&join], cast.remove_for(1, 0, Cause::Distrust));
+    let guest = cast.sign(1, &join, &[&join], cast.join(&[2]));
+    let keep = cast.sign(2, &guest, &[&guest], Action::Set(Setting::Keep(Some(60))));
+    assert_eq!(cast.ledger([&join, &guest, &keep]).keep_s(), Some(60));
+    for order in [[&join, &removal, &guest, &keep], [&join, &guest, &keep, &removal]] {
+        let ledger = cast.ledger(order);
+        assert!(ledger.holds(keep.id()));
+        assert_eq!(ledger.keep_s(), None);
+    }
+}
+
+/// Release 0.4.0 signed such summaries.
+#[test]
+fn a_summary_that_hides_an_unmaking_counts_and_means_the_same_folded_or_not() {
+    let cast = Cast::new(3);
+    let mut joins = cast.chain(0, &cast.founding, (1..3).map(|it| cast.join(&[it])));
+    let by = |person: usize, after: &SignedUpdate, action| {
+        let under = if person == 0 { &cast.founding } else { &joins[person - 1] };
+        cast.sign(person, under, &[after], action)
+    };
+    let first = by(0, &joins[1], choose(&cast, &[0, 1]));
+    let unmaking = by(0, &first, choose(&cast, &[0]));
+    let leave = by(0, &unmaking, cast.remove(0, 0));
+    let keep = by(1, &first, Action::Set(Setting::Keep(Some(60))));
+    let making = by(1, &keep, choose(&cast, &[0, 1, 2]));
+    joins.extend([first, unmaking, leave, keep, making]);
+    let mut whole = cast.ledger(&joins);
+    let signed = |ledger: &Ledger, action| -> SignedUpdate {
+        Signed::new(&cast.people[2], ledger.draft(cast.id(2), action).unwrap()).into()
+    };
+    let verdict = |ledger: &Ledger| {
+        (ledger.keep_s(), ledger.clone().insert_all([&signed(ledger, choose(&cast, &[2]))]))
+    };
+    assert!(whole.awaits_amendment() && !whole.is_summary_due(1));
+    assert_eq!(verdict(&whole), (None, true));
+
+    let summary = whole.summary();
+    let checkpoint = signed(&whole, Action::Summary(summary.hash()));
+    assert!(whole.insert_all([&checkpoint]));
+    let folded = Ledger::resume(whole.group(), &checkpoint, summary).unwrap();
+    assert_eq!([verdict(&whole), verdict(&folded)], [(Some(60), false); 2]);
+    assert!(!whole.awaits_amendment());
+}
