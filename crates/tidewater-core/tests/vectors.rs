@@ -77,8 +77,16 @@ fn key() -> ReadKey {
 fn leaf() -> (Signed<Leaf>, LeafSecret) {
     let ([_, bob, _], secret) = (people(), LeafSecret::from([0x0b; 32]));
     let (person, key, answers) = (bob.id(), secret.public(), Some(70_000));
-    let leaf =
-        Leaf { group: GROUP, person, serial: 300, revision: 2, answers, key, mail_key: None };
+    let leaf = Leaf {
+        group: GROUP,
+        person,
+        serial: 300,
+        revision: 2,
+        answers,
+        key,
+        mail_key: None,
+        short_keys: None,
+    };
     (Signed::new(&bob, leaf), secret)
 }
 

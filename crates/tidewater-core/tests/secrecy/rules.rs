@@ -212,7 +212,16 @@ impl Rules {
         &Leaf { owner, serial, revision, answers, secret, .. }: &Leaf,
     ) -> leaf::Leaf {
         let (group, person) = (self.group, self.ids[owner]);
-        leaf::Leaf { group, person, serial, revision, answers, key: [secret; 32], mail_key: None }
+        leaf::Leaf {
+            group,
+            person,
+            serial,
+            revision,
+            answers,
+            key: [secret; 32],
+            mail_key: None,
+            short_keys: None,
+        }
     }
 
     fn epoch(&self, epoch: &Epoch) -> Rc<header::Epoch> {

@@ -71,6 +71,7 @@ impl Witness {
             answers: None,
             key: secret.public(),
             mail_key: None,
+            short_keys: None,
         };
         let asker =
             Asker { leaf: Arc::new(Signed::new(thief, leaf)), base: None, is_explicit: false };

@@ -56,27 +56,55 @@ pub struct Leaf {
     pub key: [u8; 32],
     /// Another, which only mail is sealed to. A leaf that an earlier release signed has none.
     pub mail_key: Option<[u8; 32]>,
+    /// Mail keys for messages that expire, the shortest-lived first. Only in a group that has such messages.
+    pub short_keys: Option<Box<ShortKeys>>,
+}
+
+/// A leaf's, of rising lives.
+pub type ShortKeys = [ShortKey; 3];
+
+/// A mail key whose secret is erased early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortKey {
+    /// An X25519 public key.
+    pub key: [u8; 32],
+    /// By its owner's wall clock. It tells writers which key to use, and erases nothing.
+    pub drawn_unix_s: u64,
+    /// For how much of its owner's running time the secret is kept.
+    pub life_s: u32,
+}
+
+impl ShortKey {
+    /// Whether seven eighths of so many seconds are left of its life, or more if its owner has been off.
+    /// A clock that is behind its drawing is wrong by at least that much, which counts as age too.
+    pub fn lasts(&self, unix_s: u64, wanted_s: u32) -> bool {
+        let left_s = u64::from(self.life_s).saturating_sub(unix_s.abs_diff(self.drawn_unix_s));
+        8 * left_s > 7 * u64::from(wanted_s)
+    }
 }
 
 /// A leaf as it is signed.
 type Encoded = (GroupId, PersonId, Serial, u64, Options, [u8; 32]);
 
-/// Its `answers` and its `mail_key`. Without the second, these are the bytes of the first alone.
+/// Its `answers` and its mail keys. Without those, these are the bytes of the first alone.
 #[derive(Serialize, Deserialize)]
 enum Options {
     Neither,
     Answers(Serial),
     MailKey([u8; 32]),
     Both(Serial, [u8; 32]),
+    Short(Option<Serial>, [u8; 32], Box<ShortKeys>),
 }
 
 impl From<Leaf> for Encoded {
-    fn from(Leaf { group, person, serial, revision, answers, key, mail_key }: Leaf) -> Encoded {
-        let options = match (answers, mail_key) {
-            (None, None) => Options::Neither,
-            (Some(listed), None) => Options::Answers(listed),
-            (None, Some(mail_key)) => Options::MailKey(mail_key),
-            (Some(listed), Some(mail_key)) => Options::Both(listed, mail_key),
+    fn from(leaf: Leaf) -> Encoded {
+        let Leaf { group, person, serial, revision, answers, key, mail_key, short_keys } = leaf;
+        let options = match (answers, mail_key, short_keys) {
+            (None, None, _) => Options::Neither,
+            (Some(listed), None, _) => Options::Answers(listed),
+            (None, Some(mail_key), None) => Options::MailKey(mail_key),
+            (Some(listed), Some(mail_key), None) => Options::Both(listed, mail_key),
+            (_, Some(mail_key), Some(short_keys)) => Options::Short(answers, mail_key, short_keys),
         };
         (group, person, serial, revision, options, key)
     }
@@ -84,13 +112,14 @@ impl From<Leaf> for Encoded {
 
 impl From<Encoded> for Leaf {
     fn from((group, person, serial, revision, options, key): Encoded) -> Leaf {
-        let (answers, mail_key) = match options {
-            Options::Neither => (None, None),
-            Options::Answers(listed) => (Some(listed), None),
-            Options::MailKey(mail_key) => (None, Some(mail_key)),
-            Options::Both(listed, mail_key) => (Some(listed), Some(mail_key)),
+        let (answers, mail_key, short_keys) = match options {
+            Options::Neither => (None, None, None),
+            Options::Answers(listed) => (Some(listed), None, None),
+            Options::MailKey(mail_key) => (None, Some(mail_key), None),
+            Options::Both(listed, mail_key) => (Some(listed), Some(mail_key), None),
+            Options::Short(answers, mail_key, short) => (answers, Some(mail_key), Some(short)),
         };
-        Leaf { group, person, serial, revision, answers, key, mail_key }
+        Leaf { group, person, serial, revision, answers, key, mail_key, short_keys }
     }
 }
 
@@ -106,6 +135,18 @@ impl Leaf {
     /// Whether it has replaced no other.
     pub fn is_first(&self) -> bool {
         (self.serial, self.revision) == (0, 0)
+    }
+
+    /// The key for mail with messages that are kept for `keep_s`: the shortest-lived that lasts about as long as they do.
+    pub fn mail_key_for(&self, keep_s: Option<u32>, unix_s: u64) -> Option<[u8; 32]> {
+        let mut short = self.short_keys.iter().flat_map(|it| it.iter());
+        let short = keep_s.and_then(|keep_s| short.find(|it| it.lasts(unix_s, keep_s)));
+        short.map(|it| it.key).or(self.mail_key)
+    }
+
+    /// Every key that mail may be sealed to.
+    pub fn mail_keys(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.short_keys.iter().flat_map(|it| it.map(|it| it.key)).chain(self.mail_key)
     }
 
     /// Its name.
@@ -226,6 +267,7 @@ mod tests {
             revision,
             answers: None,
             mail_key: None,
+            short_keys: None,
             key: [key; 32],
         };
         let leaves = [(0, 0, 1), (0, 0, 2), (0, 9, 1), (5, 0, 1), (u64::MAX, 0, 1)].map(leaf);

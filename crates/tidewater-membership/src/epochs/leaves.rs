@@ -137,17 +137,17 @@ impl Leaves {
         self.replace(local, Successor::Drawn { above: self.serial_of(local.me()) }).serial
     }
 
-    /// Gives this node's leaf a new mail key, which takes no commit, unless it has a fresh one. Says whether it has.
+    /// Gives this node's leaf new mail keys for those that are not fresh, which takes no commit. Says whether it has.
     pub fn renew_mail_key(&mut self, local: &mut Local) -> bool {
         let leaf = self.own(local);
-        let is_spent = !leaf.mail_key.is_some_and(|it| self.mail_keys.is_fresh(local, it));
+        let is_spent = !self.mail_keys.are_fresh(local, &leaf);
         self.mail_keys.renew_at = None;
         if let Some(Own { secret, first_drawn, .. }) = self.own.take_if(|_| is_spent) {
-            let [_, mail_secret] = draw_secrets(local);
-            let mail_key = Some(self.mail_keys.add(local, mail_secret));
+            let (mail_key, short_keys) = self.mail_keys.renew(local, &leaf);
             self.revised.truncate(1);
             self.revised.push(leaf.clone());
-            let leaf = Leaf { revision: leaf.revision.wrapping_add(1), mail_key, ..**leaf };
+            let revision = leaf.revision.wrapping_add(1);
+            let leaf = Leaf { revision, mail_key, short_keys, ..**leaf };
             self.sign(local, leaf, secret, first_drawn);
         }
         is_spent
@@ -312,8 +312,9 @@ impl Leaves {
         };
         let [secret, mail_secret] = draw_secrets(local);
         let (group, person) = (self.group, local.me());
-        let (key, mail_key) = (secret.public(), Some(self.mail_keys.add(local, mail_secret)));
-        let leaf = Leaf { group, person, serial, revision, answers, key, mail_key };
+        let (key, (mail_key, short_keys)) =
+            (secret.public(), self.mail_keys.draw(local, mail_secret));
+        let leaf = Leaf { group, person, serial, revision, answers, key, mail_key, short_keys };
         self.revised.clear();
         self.sign(local, leaf, secret, first_drawn)
     }
@@ -346,7 +347,7 @@ impl Held {
     }
 }
 
-fn draw_secrets(local: &mut Local) -> [LeafSecret; 2] {
+pub(super) fn draw_secrets(local: &mut Local) -> [LeafSecret; 2] {
     LeafSecret::draw(&mut *local.rng, &local.identity.derive_key("tidewater leaf"))
 }
 

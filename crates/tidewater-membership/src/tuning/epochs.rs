@@ -58,7 +58,10 @@ pub const ROOT_WAIT: Duration = s(2);
 /// For how long a mail key opens mail: twice the time for which a carrier keeps a bundle, since
 /// the key has to cross one way before goods can cross the other. See journal/mail.md.
 pub const MAIL_KEY_LIFE_S: u64 = 28 * 24 * 3600;
-/// Those that are kept in one group: nine times what daily refreshes draw, in a row of 20 KB.
+/// The lives of a leaf's short keys, in times the time for which messages are kept. The first serves a leaf that is
+/// new, and the last a weekly courier where messages are kept for 12 hours. See journal/short-mail-keys.md.
+pub const SHORT_KEY_LIVES: [u64; 3] = [1, 4, 16];
+/// Those that are kept in one group: nine times what daily refreshes draw, in a row of 20 KB. As many again are kept for each short key.
 pub const MOST_MAIL_KEYS: usize = 256;
 /// A whole group replaces no more than one mail key in this time, as long as half of a key's life
 /// allows. That is one member's ration of leaves.

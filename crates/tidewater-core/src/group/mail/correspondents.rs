@@ -32,6 +32,13 @@ pub struct Correspondent {
     pub came_unix_s: u64,
 }
 
+impl Correspondent {
+    /// By how much their wall clock is ahead of this node's, at least. A serial is no less than that clock.
+    pub fn lead_s(&self) -> u64 {
+        self.serial.saturating_sub(self.came_unix_s)
+    }
+}
+
 /// All of them, the latest first.
 pub fn all(records: &Records, group: GroupId) -> Vec<Correspondent> {
     records.get(&Key::of(Table::Correspondents, group)).unwrap_or_default()

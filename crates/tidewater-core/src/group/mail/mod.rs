@@ -250,7 +250,7 @@ fn identity_keys(people: impl IntoIterator<Item = PersonId>) -> Vec<(PersonId, [
     people.into_iter().filter_map(|it| Some((it, identity::link_key(it)?))).collect()
 }
 
-/// The key for goods: that of their newest leaf.
+/// The lasting key for goods: that of their newest leaf. Without it they can be given none.
 fn mail_key(common: &Common, person: PersonId) -> Option<[u8; 32]> {
     common.keys.leaves.get(person)?.mail_key
 }

@@ -187,6 +187,7 @@ pub fn consign(
         goods: Goods {
             tail: tail(cx, common, &head, &own),
             have_ledger,
+            leads_s: known.values().map(|it| (it.person, it.lead_s())).collect(),
             ..goods(cx, common, classes, (&shelves, postage), lying)
         },
         inventory: (!members.is_empty() && (occasion != left.occasion || has_file))
@@ -355,6 +356,7 @@ fn goods(
         enclosed: Vec::new(),
         tail: None,
         have_ledger: false,
+        leads_s: BTreeMap::new(),
     }
 }
 

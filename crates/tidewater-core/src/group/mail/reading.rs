@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use super::{
     correspondents::{self, Word},
-    mail_key,
     plan::{self, Left, Told},
     refusals, stock,
 };
@@ -219,7 +218,9 @@ impl Group {
         let has_slot = |key| read.cover.slot_for(Addressee::Group(common.id), key).is_some();
         if !read.places.is_empty()
             && left.lying.len() < tuning::MOST_LYING
-            && away.filter_map(|it| mail_key(common, it)).all(has_slot)
+            && away
+                .filter_map(|it| common.keys.leaves.get(it))
+                .all(|it| it.mail_key.is_none() || it.mail_keys().any(has_slot))
         {
             left.lying.extend(&read.places);
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    LeftFiles, identity_keys, is_reader, mail_key,
+    LeftFiles, identity_keys, is_reader,
     plan::{Class, Left},
     refusals, stock,
 };
@@ -124,8 +124,8 @@ impl Group {
             && let Some(readers) = it.goods.fill(cx, common, &it.left.files, &mut letter)
         {
             it.left.files.add(&std::mem::take(&mut it.goods.enclosed), it.head.serial);
-            given_to = readers;
-            given_to.iter().filter_map(|&it| Some((it, mail_key(common, it)?))).collect()
+            given_to = readers.iter().map(|it| it.0).collect();
+            readers
         } else {
             let (to, inventory) = it.last_inventory.insert(it.inventory.take()?).clone();
             refusals::enclosure(cx, common).inspect(|it| letter.enclose(it));
@@ -254,6 +254,8 @@ pub struct Goods {
     /// Whether all of them are taken to have this node's ledger, and so can work out its roster.
     pub have_ledger: bool,
     pub to: Vec<PersonId>,
+    /// By how much some of their wall clocks are known to be ahead.
+    pub leads_s: BTreeMap<PersonId, u64>,
     pub classes: Vec<Class>,
     pub parcels: VecDeque<Parcel>,
     pub lying: BTreeSet<Place>,
@@ -288,14 +290,14 @@ pub struct Parcel {
 }
 
 impl Goods {
-    /// Encloses the next epochs, for as long as the same people may read them. Returns those people.
+    /// Encloses the next epochs, for as long as the same people may read them by the same mail keys. Returns those.
     fn fill(
         &mut self,
         cx: &mut Context,
         common: &mut Common,
         left: &LeftFiles,
         letter: &mut Letter,
-    ) -> Option<Vec<PersonId>> {
+    ) -> Option<Vec<(PersonId, [u8; 32])>> {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
         let mut has_sos = false;
         while !is_full(letter) {
@@ -308,7 +310,7 @@ impl Goods {
             let known = common.keys.keyring.get(&cx.records, cx.now, parcel.epoch);
             if let Some(known) = known.filter(|_| !parcel.is_empty())
                 && let Some(key) = known.own_key()
-                && let admitted = admitted(cx, common, &known, &self.to)
+                && let admitted = admitted(cx, common, &known, (&self.to, &self.leads_s))
                 && !admitted.is_empty()
             {
                 if *readers.get_or_insert_with(|| admitted.clone()) != admitted {
@@ -318,7 +320,7 @@ impl Goods {
                     letter.enclose(&Enclosure::Ledger(tail.clone()));
                 }
                 #[cfg(feature = "forensics")]
-                admitted.iter().for_each(|&person| crate::epochs::handovers::note(person, key));
+                admitted.iter().for_each(|it| crate::epochs::handovers::note(it.0, key));
                 let (keys, last) = (&common.keys, base.replace(known.epoch.clone()));
                 let mut roster = RosterCode::explicit(&known.epoch, last.as_deref());
                 if last.is_none() {
@@ -349,8 +351,13 @@ impl Goods {
     }
 }
 
-/// Those of these people who are listed now, and whom the door admits to an epoch.
-fn admitted(cx: &Context, common: &Common, known: &Known, people: &[PersonId]) -> Vec<PersonId> {
+/// Those of these people who are listed now, and whom the door admits to an epoch, each with the mail key for that.
+fn admitted(
+    cx: &Context,
+    common: &Common,
+    known: &Known,
+    (people, leads_s): (&[PersonId], &BTreeMap<PersonId, u64>),
+) -> Vec<(PersonId, [u8; 32])> {
     let keys = &common.keys;
     let is_exposed = common.losses.is_exposed(&keys.book);
     let is_admitted = |&person: &PersonId| {
@@ -359,7 +366,11 @@ fn admitted(cx: &Context, common: &Common, known: &Known, people: &[PersonId]) -
             && (!is_exposed || keys.keyring.successor_keys.former_keys(person).is_empty())
             && keys.leaves.get(person).is_some_and(|leaf| keys.admits(&cx.records, &known.epoch, leaf))
     };
-    people.iter().copied().filter(is_admitted).collect()
+    let with_key = |person| {
+        let unix_s = cx.unix_s.saturating_add(leads_s.get(&person).copied().unwrap_or(0));
+        Some((person, keys.leaves.get(person)?.mail_key_for(known.epoch.header.keep_s, unix_s)?))
+    };
+    people.iter().copied().filter(is_admitted).filter_map(with_key).collect()
 }
 
 impl Parcel {
