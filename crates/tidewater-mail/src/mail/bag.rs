@@ -2,6 +2,7 @@
 //!
 //! Nothing here is anyone's only copy, so a full bag drops the oldest bundle of whoever has most in it.
 //! While most of that is files, it drops the oldest of those. On a disk that is short, it drops only files.
+//! Either way whoever has more than a share gives way first. **While there is room, no message is dropped.**
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -80,7 +81,9 @@ struct User {
     /// Oldest first.
     bundles: BTreeSet<(Order, Label)>,
     standing: BTreeMap<Label, Order>,
-    /// Those of them that have files, and what they take.
+    /// Those that are not standing and have no files.
+    texts: BTreeSet<(Label, Order)>,
+    /// Those that have files, and what they take.
     files: BTreeSet<(Order, Label)>,
     taken_by_files: u64,
 }
@@ -96,6 +99,11 @@ fn is_mostly(files: u64, of: u64) -> bool {
     2 * files > of
 }
 
+/// What these take in all, and in files.
+fn taken_by<'a>(users: impl Iterator<Item = &'a User>) -> (u64, u64) {
+    users.fold((0, 0), |(all, files), it| (all + it.taken, files + it.taken_by_files))
+}
+
 /// The oldest bundle of files of whoever has most of those.
 fn next_file_to_go<'a>(users: impl Iterator<Item = &'a User>) -> Option<(Order, Label)> {
     users.max_by_key(|it| it.taken_by_files)?.files.first().copied()
@@ -104,7 +112,9 @@ fn next_file_to_go<'a>(users: impl Iterator<Item = &'a User>) -> Option<(Order, 
 /// Why a bundle was not taken.
 #[derive(PartialEq)]
 pub enum Refusal {
-    /// It is here, is no bundle, or is too old.
+    /// It is here, with this number.
+    Held(Order),
+    /// It is no bundle, or is too old.
     Needless,
     /// The disk is short or slow.
     NoRoom,
@@ -174,6 +184,11 @@ impl Bag {
         self.users.get(&user)?.standing.get(&label).copied()
     }
 
+    /// The oldest of a user's bundles under a label that is not standing and has no files.
+    pub fn first_of(&self, user: PersonId, label: Label) -> Option<Order> {
+        Some(self.users.get(&user)?.texts.range((label, 0)..=(label, Order::MAX)).next()?.1)
+    }
+
     /// The bundles under a label that come after one, each with its length.
     pub fn list(&self, label: Label, after: Order) -> impl Iterator<Item = (Order, u32, Cover)> {
         let later = self.entries.range((label, after.saturating_add(1))..=(label, Order::MAX));
@@ -225,7 +240,9 @@ impl Bag {
         let cover = Bundle::decode(bundle).ok_or(Refusal::Needless)?.cover;
         let (label, id) = (cover.label, id_of(bundle));
         origin.has_files |= cover.has_files();
-        if u64::from(age_s) >= tuning::BUNDLE_LIFE_S || records.has(&key(id)) {
+        if let Some(held) = records.get::<Entry>(&key(id)) {
+            return Err(Refusal::Held(held.order));
+        } else if u64::from(age_s) >= tuning::BUNDLE_LIFE_S {
             return Err(Refusal::Needless);
         } else if records.is_backed_up() || !self.make_room(records, price(bundle.len() as u32)) {
             return Err(Refusal::NoRoom);
@@ -247,26 +264,23 @@ impl Bag {
             self.remove(records, (old, label));
         }
         self.enter(entry);
-        let is_fellow = |user, share| match origin.share {
-            Share::Own => false,
-            Share::Colleague => user == origin.user,
-            Share::Stranger => share == Share::Stranger,
-        };
-        self.shrink(records, tuning::BAG_SHARE_BYTES, is_fellow);
-        self.shrink(records, tuning::BAG_BYTES, |_, _| true);
+        while let Some(next) = self.file_beyond_share(origin).or_else(|| self.beyond_cap()) {
+            self.remove(records, next);
+        }
         Ok((label, order))
     }
 
-    /// Whether so much may be added. While the disk is short, that takes the place of as much in files.
+    /// Whether so much may be added. While the disk is short, that takes the place of what is beyond a share, or of files.
     fn make_room(&mut self, records: &mut Records, price: u64) -> bool {
-        let taken = |bag: &Bag| bag.users.values().map(|it| it.taken).sum::<u64>();
+        let taken = |bag: &Bag| taken_by(bag.users.values()).0;
         let (spare, before) = (records.spare_bytes(), taken(self));
         // A stick brings many bundles between two looks at the disk.
         self.measured.take_if(|it| it.0 != spare);
         let (_, then) = *self.measured.get_or_insert((spare, before));
         let most = spare.saturating_add(then).saturating_sub(tuning::KEPT_FROM_FILES).max(before);
         while taken(self) + price > most {
-            let Some(oldest) = next_file_to_go(self.users.values()) else { return false };
+            let next = self.beyond_share().or_else(|| next_file_to_go(self.users.values()));
+            let Some(oldest) = next else { return false };
             self.remove(records, oldest);
         }
         true
@@ -283,24 +297,39 @@ impl Bag {
         }
     }
 
-    /// Brings some users within a cap that they have together.
-    fn shrink(
-        &mut self,
-        records: &mut Records,
-        cap: u64,
-        counts: impl Fn(PersonId, Share) -> bool,
-    ) {
-        loop {
-            let users = self.users.iter().filter(|(id, it)| counts(**id, it.share)).map(|it| it.1);
-            let sum = |part: fn(&User) -> u64| users.clone().map(part).sum::<u64>();
-            let (taken, by_files) = (sum(|it| it.taken), sum(|it| it.taken_by_files));
-            let next = match is_mostly(by_files, taken) {
-                true => next_file_to_go(users),
-                false => users.max_by_key(|it| it.taken).and_then(User::next_to_go).copied(),
-            };
-            let Some(oldest) = next.filter(|_| taken > cap) else { return };
-            self.remove(records, oldest);
-        }
+    /// The next bundle of files to go for the share that one has just been added to.
+    fn file_beyond_share(&self, origin: Origin) -> Option<(Order, Label)> {
+        let is_fellow = |&(&id, user): &(&PersonId, &User)| match origin.share {
+            Share::Own => false,
+            Share::Colleague => id == origin.user,
+            Share::Stranger => user.share == Share::Stranger,
+        };
+        let fellows = self.users.iter().filter(is_fellow).map(|it| it.1);
+        let (taken, by_files) = taken_by(fellows.clone());
+        (taken > tuning::BAG_SHARE_BYTES && is_mostly(by_files, tuning::BAG_SHARE_BYTES))
+            .then(|| next_file_to_go(fellows))?
+    }
+
+    /// The next to go of the colleague, or of all strangers together, who is furthest beyond a share.
+    fn beyond_share(&self) -> Option<(Order, Label)> {
+        let with = |share| self.users.values().filter(move |it| it.share == share);
+        let (by_strangers, _) = taken_by(with(Share::Stranger));
+        let stranger = with(Share::Stranger).max_by_key(|it| it.taken).map(|it| (by_strangers, it));
+        let (taken, user) = with(Share::Colleague)
+            .map(|it| (it.taken, it))
+            .chain(stranger)
+            .max_by_key(|it| it.0)?;
+        user.next_to_go().copied().filter(|_| taken > tuning::BAG_SHARE_BYTES)
+    }
+
+    /// The next to go, if the whole bag is too full.
+    fn beyond_cap(&self) -> Option<(Order, Label)> {
+        let (taken, by_files) = taken_by(self.users.values());
+        (taken > tuning::BAG_BYTES).then_some(())?;
+        self.beyond_share().or_else(|| match is_mostly(by_files, taken) {
+            true => next_file_to_go(self.users.values()),
+            false => self.users.values().max_by_key(|it| it.taken)?.next_to_go().copied(),
+        })
     }
 
     fn enter(&mut self, entry: Entry) {
@@ -310,6 +339,8 @@ impl Bag {
         if entry.origin.has_files {
             user.files.insert((entry.order, entry.label));
             user.taken_by_files += entry.price();
+        } else if !entry.origin.is_standing {
+            user.texts.insert((entry.label, entry.order));
         }
         user.standing.extend(entry.origin.is_standing.then_some((entry.label, entry.order)));
         self.entries.insert((entry.label, entry.order), entry);
@@ -320,6 +351,7 @@ impl Bag {
         let user = self.users.get_mut(&entry.origin.user).expect("each bundle has a user");
         user.taken -= entry.price();
         user.bundles.remove(&(order, label));
+        user.texts.remove(&(label, order));
         if user.files.remove(&(order, label)) {
             user.taken_by_files -= entry.price();
             records.delete(&files_key(entry.id));

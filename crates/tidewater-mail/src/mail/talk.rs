@@ -105,6 +105,8 @@ pub enum Reply {
     Pieces(Vec<Bytes>),
     /// "Go on", or the number that the whole bundle has been given.
     Taken(Option<Order>),
+    /// "I lack what came before that piece. Begin anew."
+    Lost,
 }
 
 /// Some of the bundles under one label.
@@ -116,6 +118,8 @@ pub struct Listing {
     pub last: Order,
     /// The visitor's standing bundle.
     pub yours: Option<Order>,
+    /// The oldest of the visitor's others without files. Those go oldest first, so all later ones are here too.
+    pub your_first: Option<Order>,
     /// Oldest first, each with its length.
     pub bundles: Vec<(Order, u32, Cover)>,
     /// Whether none comes after those.

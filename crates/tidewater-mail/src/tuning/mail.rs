@@ -2,7 +2,8 @@
 
 /// All that a carrier holds,
 pub const BAG_BYTES: u64 = 512 << 20;
-/// and for one colleague, or all strangers together: 150,000 short messages.
+/// and what it keeps for one colleague, or all strangers together, while room is short: 8,192 bundles at most.
+/// Messages may take more while it is not, and files no more than half of this beyond them.
 pub const BAG_SHARE_BYTES: u64 = 32 << 20;
 /// A bundle counts as a block of the disk at least.
 pub const LEAST_BUNDLE_PRICE: u64 = 4 << 10;

@@ -18,7 +18,10 @@ pub(crate) type Row = (Order, Inventory, Vec<(PersonId, Print)>);
 /// It counts only while the bag has that very inventory.
 pub fn load(records: &Records, of: (GroupId, PersonId)) -> (Left, Option<Order>) {
     let mut left = Left::default();
-    let Some((standing, own, readers)) = records.get::<Row>(&key(of)) else { return (left, None) };
+    // Earlier releases kept no custody, so what they left is left again.
+    let rows = records.get::<Row>(&key(of, "texts")).zip(records.get(&key(of, "custody")));
+    let Some(((standing, own, readers), custody)) = rows else { return (left, None) };
+    left.custody = custody;
     let own = Arc::new(own);
     left.readers =
         readers.into_iter().map(|(person, basis)| (person, (basis, own.clone()))).collect();
@@ -32,15 +35,16 @@ pub fn save(records: &mut Records, of: (GroupId, PersonId), left: &Left, standin
     let served = left.readers.iter().filter(|(_, it)| Arc::ptr_eq(&it.1, own));
     let readers = Vec::from_iter(served.map(|(&person, it)| (person, it.0)));
     let row: Row = (standing, Inventory::clone(own), readers);
-    records.put(&key(of), &row);
+    records.put(&key(of, "texts"), &row);
+    records.put(&key(of, "custody"), &left.custody);
 }
 
 pub fn forget(records: &mut Records, of: (GroupId, PersonId)) {
-    if records.has(&key(of)) {
-        records.delete(&key(of));
+    for key in [key(of, "texts"), key(of, "custody")] {
+        records.has(&key).then(|| records.delete(&key));
     }
 }
 
-fn key((group, carrier): (GroupId, PersonId)) -> Key {
-    Key::of(Table::Mail, group).and(carrier.0).and("texts")
+fn key((group, carrier): (GroupId, PersonId), row: &str) -> Key {
+    Key::of(Table::Mail, group).and(carrier.0).and(row)
 }

@@ -5,6 +5,7 @@
 //! | [`stock`] | What this node has, as an inventory |
 //! | [`correspondents`] | What others have said that they have |
 //! | [`plan`] | Who is written to, and what each lacks |
+//! | [`custody`] | Which of this node's own messages lie in a bag |
 //! | [`left_files`] | Which files lie in a bag already |
 //! | [`bag_files`] | Keeps that on the disk, with the files that were passed over there |
 //! | [`left_texts`] | Keeps on the disk what else lies there |
@@ -16,6 +17,7 @@
 
 mod bag_files;
 pub(crate) mod correspondents;
+pub(crate) mod custody;
 mod left_files;
 pub(crate) mod left_texts;
 mod plan;
@@ -23,6 +25,8 @@ mod reading;
 pub(crate) mod refusals;
 mod stock;
 mod writing;
+
+use std::collections::BTreeSet;
 
 pub use bag_files::BagFiles;
 use left_files::LeftFiles;
@@ -34,8 +38,8 @@ use super::{Group, common::Common};
 use crate::{
     context::Context,
     files::catalogue::Entry,
-    identity,
-    ids::{FileId, MessageId, PersonId},
+    identity::{self, Profile},
+    ids::{FileId, MessageId, PersonId, Subnet},
     mail::{
         bundle::{Addressee, Bundle, Cover},
         inventory::Print,
@@ -52,7 +56,7 @@ pub enum Charge {
     None,
     /// It stands in, in case they don't.
     Deputy,
-    /// It is the most senior in reach.
+    /// It is the most senior in reach who uses this carrier.
     Senior,
     /// It has hardly anyone in reach, and may fall asleep at any time.
     Lonely,
@@ -78,17 +82,26 @@ impl Group {
         })
     }
 
-    pub fn charge(&self, cx: &Context) -> Charge {
+    /// A senior counts only if this carrier offers itself to them, and they would take that up.
+    /// Its `fellows` are the members of this node's groups in which it has a seat.
+    pub fn charge(&self, cx: &Context, carrier: &Profile, fellows: &BTreeSet<PersonId>) -> Charge {
         let common = &self.common;
         if self.is_lonely(cx) {
             return Charge::Lonely;
         } else if sleeps(common, cx.me) {
             return Charge::None;
         }
+        // One that shares no group with this node has found it by discovery, and so finds the rest.
+        let is_for_all = fellows.is_empty() && cx.verified(carrier).is_some();
+        let uses_it = |senior| {
+            senior != carrier.person
+                && is_on_subnet_of(cx, senior, carrier)
+                && (fellows.contains(&senior) || is_for_all && common.is_colleague(cx, senior))
+        };
         let members = common.keys.book.seats().seniority().into_iter().map(|(person, _)| person);
         let seniors = members
             .take_while(|&it| it != cx.me)
-            .filter(|&it| !is_away(cx, common, it) && !sleeps(common, it));
+            .filter(|&it| !is_away(cx, common, it) && !sleeps(common, it) && uses_it(it));
         match seniors.take(tuning::DEPUTIES + 1).count() {
             0 => Charge::Senior,
             1..=tuning::DEPUTIES => Charge::Deputy,
@@ -137,8 +150,7 @@ impl Group {
         let epoch = mail.outbox.delivery(&cx.records, id)?.epoch?.into();
         let at = keys.keyring.get(&cx.records, cx.now, epoch)?.epoch.roster.position(cx.me)?;
         let place = (epoch, at, mail.roll_calls.number_of(&cx.records, id)?);
-        let shows = |own| correspondents::shows(&cx.records, &mail.archive, own, place);
-        Some(left.readers.values().any(|it| shows(&it.1)))
+        Some(left.custody.has(place))
     }
 
     /// It changes with anything that mail could carry, but for files.
@@ -228,6 +240,12 @@ impl Group {
     fn others(&self, cx: &Context) -> impl Iterator<Item = PersonId> {
         self.members().iter().copied().filter(|&it| it != cx.me && is_reader(cx, &self.common, it))
     }
+}
+
+/// Whether someone is where a carrier offers itself.
+pub fn is_on_subnet_of(cx: &Context, person: PersonId, carrier: &Profile) -> bool {
+    let subnet = cx.view().listed_at(person).map(Subnet::of);
+    carrier.whereabouts.addresses.iter().any(|&it| Some(Subnet::of(it)) == subnet)
 }
 
 /// Whether someone may be written to.

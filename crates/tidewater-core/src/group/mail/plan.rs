@@ -12,6 +12,7 @@ use std::{
 
 use super::{
     correspondents::{self, Correspondent},
+    custody::Custody,
     left_files::LeftFiles,
     mail_key, stock,
     writing::{Consignment, Goods, News, Parcel},
@@ -32,6 +33,7 @@ use crate::{
         bundle::{Addressee, Cover},
         inventory::{Inventory, Print, Stock},
         letter::Letterhead,
+        talk::Order,
     },
     messages::{Origin, archive::Archive, sos, twins::Place},
     records::{Key, Records, Table},
@@ -52,11 +54,17 @@ pub struct Left {
     pub(super) lying: BTreeSet<Place>,
     /// The last inventory that has been read there.
     pub(super) told: Option<Told>,
+    pub(super) custody: Custody,
     /// Earlier runs may have left some of them.
     pub files: LeftFiles,
 }
 
 impl Left {
+    /// Whether a bag lacks some of it, given the oldest bundle of this node's that it has.
+    pub fn has_lost_some(&self, oldest: Option<Order>) -> bool {
+        self.custody.first.is_some_and(|first| oldest.is_none_or(|it| first < it))
+    }
+
     /// The same while these files have yet to go. Those for whom `own` was written are taken to ask for them.
     pub(super) fn without(&self, own: &Arc<Inventory>, files: Vec<FileId>) -> Left {
         let mut left = self.clone();
@@ -192,7 +200,15 @@ pub fn consign(
         },
         inventory: (!members.is_empty() && (occasion != left.occasion || has_file))
             .then_some((members, own.clone())),
-        left: Left { readers, latest: Some(own), occasion, lying: BTreeSet::new(), told, files },
+        left: Left {
+            readers,
+            latest: Some(own),
+            occasion,
+            lying: BTreeSet::new(),
+            told,
+            custody: left.custody.clone(),
+            files,
+        },
     })
 }
 

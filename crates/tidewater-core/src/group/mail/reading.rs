@@ -223,6 +223,12 @@ impl Group {
                 .all(|it| it.mail_key.is_none() || it.mail_keys().any(has_slot))
         {
             left.lying.extend(&read.places);
+            for places in read.places.chunk_by(|one, next| one.0 == next.0) {
+                let shelf = common.mail.archive.shelf(&cx.records, places[0].0);
+                let roster = shelf.and_then(|it| it.roster(&cx.records, &common.keys.keyring));
+                let own = roster.and_then(|it| it.position(cx.me));
+                places.iter().filter(|it| Some(it.1) == own).for_each(|&it| left.custody.add(it));
+            }
         }
     }
 }

@@ -8,7 +8,9 @@ use std::{
 };
 
 use super::{
-    LeftFiles, identity_keys, is_reader,
+    LeftFiles,
+    custody::Custody,
+    identity_keys, is_reader,
     plan::{Class, Left},
     refusals, stock,
 };
@@ -28,6 +30,7 @@ use crate::{
         bundle::{Addressee, Bundle, Contents},
         inventory::{Inventory, Stock},
         letter::{Enclosure, Letter, Letterhead},
+        talk::Order,
     },
     messages::twins::Place,
     ranges::Ranges,
@@ -72,6 +75,13 @@ impl Consignment {
         !goods.parcels.is_empty()
     }
 
+    /// A carrier has taken one of its bundles, and given it this number.
+    pub fn on_taken(&mut self, written: &Written, order: Order) {
+        if written.is_for_group && !written.is_standing && !written.has_files {
+            self.left.custody.first.get_or_insert(order);
+        }
+    }
+
     /// Has its inventory written once more, after the files.
     pub fn repeat_inventory(&mut self) {
         self.inventory = self.last_inventory.take();
@@ -92,6 +102,8 @@ pub struct Written {
     pub is_standing: bool,
     /// Whether it has files, and so no messages.
     pub has_files: bool,
+    /// Whether it is under the group's label.
+    is_for_group: bool,
     /// Those to whom it gives keys.
     given_to: Vec<PersonId>,
 }
@@ -121,7 +133,7 @@ impl Group {
             }
             keys
         } else if it.room > 0
-            && let Some(readers) = it.goods.fill(cx, common, &it.left.files, &mut letter)
+            && let Some(readers) = it.goods.fill(cx, common, &mut it.left, &mut letter)
         {
             it.left.files.add(&std::mem::take(&mut it.goods.enclosed), it.head.serial);
             given_to = readers.iter().map(|it| it.0).collect();
@@ -155,7 +167,9 @@ impl Group {
         });
         let bytes = [codec::encode(&bundle), tabs.unwrap_or_default()].concat();
         it.room = it.room.saturating_sub(bytes.len());
-        Some(Written { bytes, is_standing, has_files: contents == Contents::Files, given_to })
+        let (has_files, is_for_group) =
+            (contents == Contents::Files, addressee == Addressee::Group(common.id));
+        Some(Written { bytes, is_standing, has_files, is_for_group, given_to })
     }
 
     /// Whether a bundle that has yet to leave is still for nobody who has been removed.
@@ -295,7 +309,7 @@ impl Goods {
         &mut self,
         cx: &mut Context,
         common: &mut Common,
-        left: &LeftFiles,
+        left: &mut Left,
         letter: &mut Letter,
     ) -> Option<Vec<(PersonId, [u8; 32])>> {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
@@ -304,7 +318,9 @@ impl Goods {
             let Some(parcel) = self.parcels.front_mut().filter(|it| it.is_sos || !has_sos) else {
                 break;
             };
-            for (lacking, file) in parcel.sort(cx, common, &self.classes, (&self.lying, left)) {
+            for (lacking, file) in
+                parcel.sort(cx, common, &self.classes, (&self.lying, &left.files))
+            {
                 self.files.entry((lacking, parcel.epoch)).or_default().push(file);
             }
             let known = common.keys.keyring.get(&cx.records, cx.now, parcel.epoch);
@@ -342,7 +358,7 @@ impl Goods {
                 letter.enclose(&Enclosure::Epoch(proof, key.clone()));
                 debug_assert!(!self.is_at_files || parcel.messages.is_empty());
                 has_sos |= parcel.is_sos;
-                self.enclosed.extend(parcel.fill(cx, common, &known, letter));
+                self.enclosed.extend(parcel.fill(cx, common, &known, (letter, &mut left.custody)));
             } else {
                 self.parcels.pop_front();
             }
@@ -445,8 +461,9 @@ impl Parcel {
         cx: &mut Context,
         common: &Common,
         known: &Known,
-        letter: &mut Letter,
+        (letter, custody): (&mut Letter, &mut Custody),
     ) -> Vec<FileId> {
+        let own = known.epoch.roster.position(cx.me);
         if std::mem::take(&mut self.is_head) {
             letter.enclose(&Enclosure::Head(self.epoch));
         }
@@ -457,6 +474,7 @@ impl Parcel {
                 && let Some(place) = self.messages.pop_front()
             {
                 let sealed = common.mail.archive.get(&cx.records, known, place);
+                (sealed.is_some() && Some(place.1) == own).then(|| custody.add(place));
                 batch.extend(sealed.inspect(|it| bytes += it.bytes()));
             }
             letter.enclose(&Enclosure::Messages(batch));

@@ -13,10 +13,11 @@ use crate::{
     api,
     codec::{self, Bytes},
     context::Context,
+    group::mail::is_on_subnet_of,
     identity::{CardTag, Profile, Signed},
-    ids::{PersonId, Subnet},
+    ids::PersonId,
     mail::{
-        bag::{Bag, Origin, Share},
+        bag::{Bag, Origin, Refusal, Share},
         bundle::{Contents, Label, MAX_BUNDLE_BYTES},
         talk::{Errand, Listing, MailTalk, Order, Piece, Reply, Span},
     },
@@ -108,13 +109,12 @@ impl Carrier {
         }
         self.round_at = cx.now + tuning::CARRIER_SILENCE;
         self.bag.drop_older(&mut cx.records, tuning::BUNDLE_LIFE_S);
-        let (net, own) = (cx.view(), &cx.own.profile().whereabouts.addresses);
+        let net = cx.view();
         let is_heard =
             |it| net.heard_at(it).is_some_and(|at| cx.now - at < tuning::CARRIER_PATIENCE);
         self.partial.retain(|it| is_heard(it.0));
-        let is_home = |address| own.iter().any(|&it| Subnet::of(it) == Subnet::of(address));
         let near =
-            Vec::from_iter(net.in_reach().filter(|&it| net.listed_at(it).is_some_and(is_home)));
+            Vec::from_iter(net.in_reach().filter(|&it| is_on_subnet_of(cx, it, cx.own.profile())));
         near.into_iter().for_each(|person| self.offer(cx, person));
     }
 
@@ -153,8 +153,7 @@ impl Carrier {
                 }
                 self.used_at = Some(cx.now);
                 let is_stranger = !is_colleague(cx, piece.profile.as_deref());
-                let reply =
-                    self.take(cx, (user, is_stranger), &piece).map_or(Reply::Refused, Reply::Taken);
+                let reply = self.take(cx, (user, is_stranger), &piece);
                 self.taken.retain(|it| it.0.0 != user);
                 self.taken.truncate(tuning::MOST_OFFERS);
                 self.taken.push_front(((user, id), reply.clone()));
@@ -191,7 +190,8 @@ impl Carrier {
             let (bundles, own) = (shown.take_while(fits).collect(), cx.own.profile().card);
             let (card, last) = (withheld.map_or(own, |it| it.card(own)), self.bag.last());
             let (yours, is_whole) = (self.bag.standing(user, label), bytes <= tuning::PAGE_BYTES);
-            let listing = Listing { card, last, yours, bundles, is_whole };
+            let your_first = self.bag.first_of(user, label);
+            let listing = Listing { card, last, yours, your_first, bundles, is_whole };
             listings.extend((is_whole || !listing.bundles.is_empty()).then_some(listing));
             if !is_whole {
                 break;
@@ -211,28 +211,31 @@ impl Carrier {
         spans.iter().take(tuning::MOST_ASKED).map_while(read).collect()
     }
 
-    /// Takes a piece, and gives the bundle's number if that was the last.
+    /// Takes a piece.
     fn take(
         &mut self,
         cx: &mut Context,
         (user, is_stranger): (PersonId, bool),
         piece: &Piece,
-    ) -> Option<Option<Order>> {
+    ) -> Reply {
         let so_far = self.partial.extract_if(.., |it| it.0 == user).next();
         let mut bundle = so_far.filter(|_| piece.offset > 0).map(|it| it.2).unwrap_or_default();
-        (bundle.len() == piece.offset as usize).then_some(())?;
-        (bundle.len() + piece.bytes.len() <= MAX_BUNDLE_BYTES).then_some(())?;
+        if bundle.len() != piece.offset as usize {
+            return Reply::Lost;
+        } else if bundle.len() + piece.bytes.len() > MAX_BUNDLE_BYTES {
+            return Reply::Refused;
+        }
         bundle.extend_from_slice(&piece.bytes);
         if piece.is_last {
             let share = if is_stranger { Share::Stranger } else { Share::Colleague };
             let origin =
                 Origin { user, share, is_standing: piece.is_standing, has_files: piece.has_files };
             let now = Now { instant: cx.now, unix_s: cx.unix_s };
-            return self
-                .bag
-                .put(&mut cx.records, now, origin, (&bundle, 0))
-                .ok()
-                .map(|it| Some(it.1));
+            return match self.bag.put(&mut cx.records, now, origin, (&bundle, 0)) {
+                // The first answer may have gone with a restart.
+                Ok((_, order)) | Err(Refusal::Held(order)) => Reply::Taken(Some(order)),
+                Err(Refusal::Needless | Refusal::NoRoom) => Reply::Refused,
+            };
         }
         self.partial.push((user, is_stranger, bundle));
         let price = |it: &(_, bool, Vec<u8>)| {
@@ -244,6 +247,6 @@ impl Carrier {
             bytes -= if stays { 0 } else { price(it) };
             stays
         });
-        Some(None)
+        Reply::Taken(None)
     }
 }

@@ -259,9 +259,7 @@ impl Fetching {
         (addressee, listing): (Addressee, Listing),
     ) {
         let own = match addressee {
-            Addressee::Group(id) => {
-                dealings.on_standing(desk.cx, (id, self.carrier), listing.yours)
-            }
+            Addressee::Group(id) => dealings.on_standing(desk.cx, (id, self.carrier), &listing),
             _ => None,
         };
         let marks = &mut dealings.marks;

@@ -20,11 +20,12 @@ use crate::{
         Group,
         mail::{BagFiles, Charge, Consignment, Left, Written, left_texts},
     },
+    identity::{Profile, Signed},
     ids::{GroupId, PersonId},
     mail::{
         bundle::Addressee,
         inventory::Print,
-        talk::{Errand, MailTalk, Order, Piece, Reply},
+        talk::{Errand, Listing, MailTalk, Order, Piece, Reply},
     },
     messages::sos,
     seam::{Output, View},
@@ -36,7 +37,7 @@ use crate::{
 #[derive(Default)]
 pub struct Dealings {
     pub marks: Marks,
-    /// What lies there, and the number of this node's inventory. That comes last, so it speaks for the rest.
+    /// What lies there, and the number of this node's inventory. That comes last, so the rest has arrived.
     pub left: BTreeMap<GroupId, (Left, Option<Order>)>,
     /// The [turn](MailTalk::turn) of the last request.
     turn: u32,
@@ -44,12 +45,12 @@ pub struct Dealings {
 
 impl Dealings {
     /// The carrier has said which inventory of this node's it has. What was left counts only if that is the
-    /// last, whose number is then returned.
+    /// last, whose number is then returned, and the first bundle that went before it is still there.
     pub fn on_standing(
         &mut self,
         cx: &mut Context,
         of: (GroupId, PersonId),
-        yours: Option<Order>,
+        &Listing { yours, your_first, .. }: &Listing,
     ) -> Option<Order> {
         let mut files = BagFiles::load(&cx.records, of);
         if yours < files.standing {
@@ -57,7 +58,7 @@ impl Dealings {
             files.save(&mut cx.records, of);
         }
         let left = self.left.entry(of.0).or_insert_with(|| left_texts::load(&cx.records, of));
-        if left.1.is_some() && left.1 != yours {
+        if left.1.is_some() && left.1 != yours || left.0.has_lost_some(your_first) {
             *left = Default::default();
             left_texts::forget(&mut cx.records, of);
         }
@@ -72,6 +73,7 @@ impl Dealings {
 
 pub struct Visit {
     carrier: PersonId,
+    profile: Signed<Profile>,
     /// It is for the groups in which this node has at least this charge.
     least: Charge,
     /// Whether the user has asked for it.
@@ -119,7 +121,8 @@ pub enum Step {
 }
 
 impl Visit {
-    pub fn new(cx: &Context, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
+    pub fn new(cx: &Context, profile: Signed<Profile>, least: Charge, is_for_all: bool) -> Visit {
+        let carrier = profile.person;
         let (unwritten, files, states, asked, reply) = Default::default();
         let stage = Stage::Invitations(Box::new(Fetching::new(
             carrier,
@@ -127,6 +130,7 @@ impl Visit {
         )));
         Visit {
             carrier,
+            profile,
             least,
             is_for_all,
             is_shown: is_for_all,
@@ -234,8 +238,13 @@ impl Visit {
         let mut all = desk.groups();
         dealings.left.retain(|id, _| all.contains(id));
         dealings.marks.keep_only(&all);
+        let shared = desk.groups.iter().filter(|it| it.seats(self.carrier));
+        let fellows = shared.flat_map(|it| it.members().iter().copied()).collect();
         all.retain(|&id| {
-            desk.groups.get(id).ok().is_none_or(|it| it.charge(desk.cx) >= self.least)
+            desk.groups
+                .get(id)
+                .ok()
+                .is_none_or(|it| it.charge(desk.cx, &self.profile, &fellows) >= self.least)
         });
         let labels = all.iter().map(|&it| Addressee::Group(it)).collect();
         (self.unwritten, self.states) = (all, None);
@@ -340,8 +349,10 @@ impl Leaving {
         match (reply, &mut self.bundle) {
             (None, _) => {}
             (Some(Reply::Taken(None)), Some((_, offset, _))) => *offset += tuning::MAIL_PIECE_BYTES,
-            (Some(Reply::Taken(order)), Some((written, ..))) => {
-                left.1 = if written.is_standing { order } else { left.1 };
+            (Some(Reply::Lost), Some((_, offset @ 1.., _))) => *offset = 0,
+            (Some(Reply::Taken(Some(order))), Some((written, ..))) => {
+                self.consignment.on_taken(written, order);
+                left.1 = if written.is_standing { Some(order) } else { left.1 };
                 if self.bundle.take().is_some_and(|it| it.0.has_files) {
                     self.note(cx, carrier, left);
                     return Step::FilesLeft;

@@ -1,6 +1,6 @@
 //! When to go to one carrier, and for which groups.
 //!
-//! One member of a camp is enough, since the rest get all from it. That is the most senior in reach, and
+//! One member of a camp is enough, since the rest get all from it. That is the most senior in reach who uses it, and
 //! anyone who is nearly alone or whose user has named this carrier. A few more go now and then.
 
 use std::time::Duration;
@@ -187,7 +187,9 @@ impl Visitor {
         self.is_unread &= end.is_none() && !visit.has_read();
         let Some(state) = end else { return };
         (self.visit, self.last, self.awaited_until) = (None, Some((state, now)), None);
-        if self.is_near() {
+        if state == CarrierState::Closed {
+            self.dealings.left.clear();
+        } else if self.is_near() {
             self.visited_at =
                 Some(now).filter(|_| state == CarrierState::Visited).or(self.visited_at);
             return;
@@ -243,6 +245,11 @@ impl Visitor {
         self.call_at = is_awaited.then(|| cx.now + tuning::WAKING_CALL);
         (self.is_unread, self.has_answered) = (is_awaited, false);
         cx.emit(Output::Profile(&self.known.profile));
-        Some(Visit::new(cx, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
+        Some(Visit::new(
+            cx,
+            self.known.profile.clone(),
+            least,
+            std::mem::take(&mut self.is_insisted_on),
+        ))
     }
 }

@@ -4,6 +4,7 @@ mod ages;
 mod bounds;
 mod carriers;
 mod crowds;
+mod custody;
 mod orders;
 mod photos;
 mod replays;
