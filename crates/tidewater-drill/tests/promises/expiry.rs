@@ -57,6 +57,33 @@ fn chat(mesh: &mut Script, group: GroupId, writers: &[NodeIndex], seconds: u64) 
     }
 }
 
+/// Node 2 writes just after it is cut off, and is back late in the time to keep.
+fn is_back_late_with_a_message(has_written_before: bool) {
+    let (mut mesh, group) = expiring(3);
+    mesh.send(0, group, "secret");
+    has_written_before.then(|| mesh.send(2, group, "here"));
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..3]);
+    mesh.send(2, group, "noted");
+    mesh.run_for(secs(KEEP_S - 100));
+    mesh.heal();
+    mesh.run_for(secs(100));
+    assert!(texts(&mesh, 1, group).contains(&"noted".into()));
+    mesh.run_for(secs(GONE_S - KEEP_S));
+    (0..2).for_each(|it| assert!(texts(&mesh, it, group).is_empty(), "it is kept beyond its time"));
+}
+
+#[test]
+fn a_message_that_was_written_in_time_and_comes_late_keeps_no_other_beyond_its_time() {
+    is_back_late_with_a_message(true);
+}
+
+#[test]
+#[should_panic(expected = "it is kept beyond its time")]
+fn known_issue_a_silent_members_late_message_keeps_no_other_beyond_its_time() {
+    is_back_late_with_a_message(false);
+}
+
 /// How many requests for lists of shelves, or for messages, reach four nodes during `act`.
 fn requests(mesh: &mut Script, act: impl FnOnce(&mut Script)) -> usize {
     let (tap, frames) = std::sync::mpsc::channel();

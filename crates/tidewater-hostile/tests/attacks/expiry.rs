@@ -9,7 +9,7 @@ use tidewater_core::{
     messages::sealed::{After, Envelope},
     wire::Item,
 };
-use tidewater_drill::scenario::NodeSet;
+use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::siege::{MOMENT, SETTLE, Siege};
 
@@ -107,9 +107,10 @@ fn a_member_cannot_have_others_write_under_an_epoch_whose_time_is_up_or_nearly()
 }
 
 /// Messages are kept for ten minutes, and only node 0 may change that. Node 1 is cut off while node 3
-/// has a bait kept under an epoch of its own, for `age_s`.
-fn writes_under_a_pushed_epoch(age_s: u64) {
+/// has a bait kept under an epoch of its own, for `age_s`. Node 1's clock is `slow_s` behind.
+fn writes_under_a_pushed_epoch(age_s: u64, slow_s: u32) {
     let mut siege = Siege::start(4, 4);
+    (slow_s > 0).then(|| siege.inflict(1, NodeFault::Clock(-f64::from(slow_s))));
     let (id, admin) = (siege.id, siege.person(0));
     siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
     siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(600))));
@@ -136,7 +137,12 @@ fn writes_under_a_pushed_epoch(age_s: u64) {
 
 #[test]
 fn a_saved_message_is_not_erased_early_because_its_sender_was_pushed_an_old_epoch() {
-    [0, 700].into_iter().for_each(writes_under_a_pushed_epoch);
+    [0, 700].into_iter().for_each(|age_s| writes_under_a_pushed_epoch(age_s, 0));
+}
+
+#[test]
+fn a_slow_clock_does_not_help_to_have_a_message_erased_early() {
+    writes_under_a_pushed_epoch(700, 700);
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //! A [`Gap`] has a term too. Once the missing message would have been erased here, had it come with
 //! its follower, that waits for it no longer. So has a message that is [`Unsent`], and so on no shelf.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,10 @@ use super::{
 };
 use crate::{
     age::Age,
-    api::{Expired, Happening, Keeping},
+    api::{Expired, Happening, Keeping, MAX_MEMBERS},
     codec,
     epochs::{Keys, header::EpochTag, wear},
-    ids::{GroupId, MessageId, Number},
+    ids::{GroupId, MessageId, Number, PersonId},
     ledger::{
         LedgerDigest,
         book::LedgerStore,
@@ -49,6 +49,15 @@ pub struct Term {
     late_senders: Vec<u16>,
     /// When the first from someone else came, by the later of their wall clock and this node's.
     unix_s: Option<u64>,
+}
+
+impl Term {
+    /// Whether a message that was written then, by a clock that is not slow, has its whole time within the shelf's.
+    /// The shelf has been here for `held_s`, at `unix_s`.
+    fn covers(&self, written_unix_s: u64, (unix_s, held_s): (u64, u64)) -> bool {
+        let first_unix_s = self.unix_s.unwrap_or(u64::MAX).min(unix_s.saturating_sub(held_s));
+        written_unix_s <= first_unix_s.saturating_add(wear::span_s(self.keep_s))
+    }
 }
 
 /// A message of this node's own that was never sealed. Its text is in the event that accepted it.
@@ -82,6 +91,9 @@ pub struct Row {
     unswept: Option<u64>,
 }
 
+/// A message's epoch, the time in that, its sender with their position, and the clock of a sender other than this node.
+type Arrived = (EpochTag, u32, (PersonId, u16), Option<u64>);
+
 /// One group's expiry.
 pub struct Expiry {
     group: GroupId,
@@ -91,9 +103,10 @@ pub struct Expiry {
     /// The shortest time among the shelves that are here.
     held_s: Option<u32>,
     ledger: Option<LedgerDigest>,
-    /// What has come since the last poll: its epoch, the time in that, its sender's position, and
-    /// the clock of a sender other than this node.
-    arrivals: Vec<(EpochTag, u32, u16, Option<u64>)>,
+    /// What has come since the last poll.
+    arrivals: Vec<Arrived>,
+    /// The senders whose clocks have been seen in this run not to be slow, by a message that was new when it came.
+    punctual: BTreeSet<PersonId>,
     /// Whether some message has gone since this was last taken.
     pub has_erased: bool,
 }
@@ -112,6 +125,7 @@ impl Expiry {
             held_s: terms(group, records).map(|it| it.keep_s).min(),
             ledger: None,
             arrivals: Vec::new(),
+            punctual: BTreeSet::new(),
             has_erased: false,
         }
     }
@@ -129,7 +143,7 @@ impl Expiry {
     /// The archive has a new message. `their_unix_s` is its clock, unless it is this node's own.
     pub fn on_message(&mut self, letter: &Letter, their_unix_s: Option<u64>) {
         let (epoch, sender) = (&letter.known.epoch, letter.sealed.envelope.sender);
-        let arrival = |keep_s| (epoch.tag(), keep_s, sender, their_unix_s);
+        let arrival = |keep_s| (epoch.tag(), keep_s, (letter.sender(), sender), their_unix_s);
         self.arrivals.extend(epoch.header.keep_s.map(arrival));
     }
 
@@ -174,14 +188,23 @@ impl Expiry {
     }
 
     fn begin_terms(&mut self, records: &mut Records, now: Instant, unix_s: u64) {
-        for (epoch, keep_s, sender, theirs) in std::mem::take(&mut self.arrivals) {
+        for (epoch, keep_s, (person, sender), theirs) in std::mem::take(&mut self.arrivals) {
+            if theirs.is_some_and(|it| unix_s.saturating_sub(it) < wear::span_s(keep_s)) {
+                self.punctual.insert(person);
+                (self.punctual.len() > MAX_MEMBERS).then(|| self.punctual.pop_first());
+            }
+            let written_unix_s = theirs.filter(|_| self.punctual.contains(&person));
+            let held_s = |term: &Term| self.ran_s(records).saturating_sub(term.ran_s);
+            let is_covered = |term: &Term| {
+                written_unix_s.is_some_and(|it| term.covers(it, (unix_s, held_s(term))))
+            };
             let (key, unix_s) = (term_key(self.group, epoch), theirs.map(|it| it.max(unix_s)));
             match records.get::<Term>(&key) {
                 // Its sender may have been pushed the epoch long after this node first had a message
-                // of it, and will write under it for a span at most.
+                // of it, and will write under it for a span at most. One that has only been long on its way needs no more time.
                 Some(mut term)
-                    if self.ran_s(records).saturating_sub(term.ran_s)
-                        > 2 * wear::span_s(keep_s)
+                    if held_s(&term) > 2 * wear::span_s(keep_s)
+                        && !is_covered(&term)
                         && !term.late_senders.contains(&sender) =>
                 {
                     term.ran_s = self.start_s(records) - wear::span_s(keep_s);
