@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Node, groups::Groups, organisation};
+use super::{Node, groups::Groups, mail, organisation};
 use crate::{
     context::Context,
     group::{Group, recovery::doubt},
@@ -17,6 +17,9 @@ use crate::{
     tuning,
     wire::Frame,
 };
+
+/// With those of the acquaintances who have never been heard, and the carriers that the user has named.
+type Contents = (Papers, Vec<PersonId>, Vec<Signed<Profile>>);
 
 impl Node {
     /// Whether nothing would be lost with its identity: it has no group, certificate or colleague, and carries no mail.
@@ -65,16 +68,23 @@ impl Node {
             chosen.into_iter().map(|(person, it)| (it, shared(person).collect())).collect();
         let strangers = acquaintances.iter().filter(|it| it.1.is_empty()).map(|it| it.0.person);
         let strangers = Vec::from_iter(strangers.filter(|&it| !papers::has_heard(&cx.records, it)));
-        Some(cx.identity.seal_for_self("papers", &(Papers { own, acquaintances }, strangers)))
+        let contents: Contents = (Papers { own, acquaintances }, strangers, self.post.named());
+        Some(cx.identity.seal_for_self("papers", &contents))
     }
 }
 
-/// An empty disk takes its name, its certificate and its acquaintances from its papers.
+/// An empty disk takes its name, its certificate, its acquaintances and its carriers from its papers.
 pub fn take(cx: &mut Context, sealed: &[u8]) {
-    let opened: Option<(Papers, Vec<PersonId>)> = cx.identity.open_own("papers", sealed);
-    // Those of 0.2.0 end before the list of strangers.
-    let opened = opened.or_else(|| Some((cx.identity.open_own("papers", sealed)?, Vec::new())));
-    if let Some((Papers { own, acquaintances }, strangers)) = opened {
+    // Those of 0.3.0 and 0.4.0 end before the carriers, and those of 0.2.0 before the strangers.
+    let earlier = || {
+        let opened = cx.identity.open_own("papers", sealed);
+        let (papers, strangers) =
+            opened.or_else(|| Some((cx.identity.open_own("papers", sealed)?, Vec::new())))?;
+        Some((papers, strangers, Vec::new()))
+    };
+    let opened: Option<Contents> = cx.identity.open_own("papers", sealed).or_else(earlier);
+    if let Some((Papers { own, acquaintances }, strangers, carriers)) = opened {
+        mail::Post::recall(&mut cx.records, carriers);
         cx.records.put(&papers::strangers_key(), &strangers);
         cx.own.recall(&cx.identity, &mut cx.records, &own);
         cx.own.profile().organisation().inspect(|&id| _ = cx.organisation.join(id));

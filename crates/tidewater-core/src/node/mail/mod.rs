@@ -33,7 +33,7 @@ use crate::{
     identity::{Card, Profile, Signed},
     ids::{GroupId, PersonId},
     mail::talk::{Acquaintance, Errand, MailTalk, Reply},
-    records::{Key, Table},
+    records::{Key, Records, Table},
     seam::{Class, Demand, Output, View},
     time::{Instant, Now, earliest},
     tuning,
@@ -63,6 +63,20 @@ impl Post {
         let carrier = cx.records.has(&carrying_key()).then(|| Carrier::open(cx)).flatten();
         let look_at = (carrier.is_some() || !visitors.is_empty()).then_some(cx.now);
         Post { carrier, visitors, look_at, ..Post::default() }
+    }
+
+    /// The carriers that the user has named. Others offer themselves again.
+    pub fn named(&self) -> Vec<Signed<Profile>> {
+        let named = self.visitors.iter().filter(|it| it.known.is_named);
+        named.map(|it| it.known.profile.clone()).collect()
+    }
+
+    /// Gives those to an empty disk.
+    pub fn recall(records: &mut Records, named: Vec<Signed<Profile>>) {
+        let known = Vec::from_iter(
+            named.into_iter().map(|profile| Acquaintance { profile, is_named: true }),
+        );
+        (!known.is_empty()).then(|| records.put(&carriers_key(), &known));
     }
 
     pub fn deadline(&self) -> Option<Instant> {

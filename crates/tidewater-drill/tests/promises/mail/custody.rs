@@ -1,6 +1,7 @@
 //! A box has what its users are told that it has, and someone goes to fetch that.
 
 use tidewater_core::api::CarrierState;
+use tidewater_drill::{link::Layout, sim::Hardware};
 
 use super::*;
 use crate::numbered;
@@ -57,19 +58,38 @@ fn a_box_with_room_keeps_more_than_a_share_of_one_users_messages() {
 }
 
 #[test]
+fn a_box_on_a_short_disk_takes_others_mail_in_place_of_what_is_beyond_a_share() {
+    let (mut mesh, group) = team(start(5), 2);
+    let noisy = [(); 3].map(|()| mesh.create_group(3..5));
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.partition([[0, 2, 3].into(), NodeSet::from([1])]);
+    appoint(&mut mesh, 2, [0, 1, 3]);
+    for count in 0..750 {
+        noisy.iter().for_each(|&it| _ = mesh.send(3, it, &numbered(count, 16_000)));
+        mesh.run_for(ms(200));
+    }
+    exchange(&mut mesh, 3);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.call(2, |node, _| node.set_spare_bytes(32 << 20));
+    mesh.send(0, group, "still room");
+    assert_eq!(exchange(&mut mesh, 0), CarrierState::Visited);
+    swap(&mut mesh);
+    assert_eq!(mesh.inbox(1, group), ["still room"]);
+}
+
+#[test]
 fn a_message_that_a_box_has_dropped_is_left_again() {
     let (mut mesh, group) = beside_a_box();
     let id = mesh.send(0, group, "first");
     exchange(&mut mesh, 0);
-    // Only the box runs in these days, so the inventory of the later visit outlasts the message.
+    // The inventory of the later visit outlasts the message.
     mesh.inflict(1, NodeFault::Kill);
     for days in [13, 2] {
-        mesh.inflict(0, NodeFault::Kill);
+        mesh.inflict(0, NodeFault::Pause);
         suspend(&mut mesh, 2..3, days);
         mesh.run_for(secs(20));
-        mesh.inflict(0, NodeFault::Start);
+        mesh.inflict(0, NodeFault::Resume);
         mesh.run_for(secs(20));
-        mesh.command(0, |node, now| node.pass_over_all(now, group));
         exchange(&mut mesh, 0);
     }
     assert!(is_with_carrier(&mut mesh, 0, group, id));
@@ -153,5 +173,48 @@ fn a_camp_visits_its_box_though_senior_members_who_do_not_use_it_are_in_reach() 
         mesh.partition([[caller].into(), all_but(&[caller])]);
         mesh.inflict(caller, NodeFault::Kill);
         mesh.wait_for(secs(90), |mesh| mesh.inbox(other, group) == ["help"]);
+    }
+}
+
+#[test]
+fn a_camp_visits_a_box_that_is_a_member_though_its_senior_members_are_on_another_subnet() {
+    let scenario = "seed = 1\nnodes = 8\nduration_s = 1\nlink = { delay_ms = 2 }
+        cells = [
+          { name = 'base', nodes = '0..4' },
+          { name = 'camp', nodes = '4..8', parent = 'base', uplink = { kbit_s = 10000, delay_ms = 10, queue_ms = 200 } },
+        ]";
+    let ([one, caller, the_box], layout) = ([4, 6, 7], Layout::of(&scenario.parse().unwrap()));
+    let mut mesh = Script::start_on(layout, Hardware::FAST);
+    let group = mesh.create_group(0..4);
+    for member in 4..7 {
+        mesh.run_for(secs(5));
+        mesh.add(0, group, member);
+        mesh.run_for(secs(5));
+        mesh.command(member, |node, now| node.accept(now, group));
+    }
+    mesh.create_group(NodeSet::from([one, 0, 1, 2, 3, the_box]));
+    mesh.run_for(secs(5));
+    mesh.command(one, |node, now| {
+        node.groups().into_iter().try_for_each(|it| node.accept(now, it))
+    });
+    appoint(&mut mesh, the_box, [caller]);
+    mesh.wait_for(secs(70), |mesh| !mail(mesh, one).carriers.is_empty());
+    mesh.partition([0..6, 6..8]);
+    mesh.send(caller, group, "help");
+    exchange(&mut mesh, caller);
+    mesh.inflict(caller, NodeFault::Kill);
+    mesh.heal();
+    mesh.wait_for(secs(90), |mesh| mesh.inbox(one, group) == ["help"]);
+}
+
+#[test]
+fn a_node_that_loses_its_disk_still_uses_the_box_that_its_user_has_named() {
+    let (mut mesh, _) = beside_a_box();
+    mesh.keep_papers(0);
+    for fault in [NodeFault::Wipe, NodeFault::Kill] {
+        mesh.restart(0, fault);
+        mesh.run_for(secs(10));
+        let carriers = mail(&mesh, 0).carriers.into_iter().map(|it| (it.id, it.is_named, it.state));
+        assert_eq!(Vec::from_iter(carriers), [(mesh.person(2), true, CarrierState::Visited)]);
     }
 }
