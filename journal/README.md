@@ -43,6 +43,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [keeping](keeping.md) | How does a holder know that others will keep a file for long enough? |
 | | [files](files.md) | How does a photo reach everyone and last, without holding up text? |
 | | [mail](mail.md) | What may a node believe of a bundle that anyone could have kept, and what must it write? |
+| | [short mail keys](short-mail-keys.md) | How can a late stick be read, while a copy of it does not outlast its messages for long? |
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
 | | [large lists](large-lists.md) | What makes a list, a search and a visit slow with a thousand groups or a million messages? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |

@@ -1345,3 +1345,10 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1013 | fixed | [The deletion of a fallen seat was not backed up](bug-the-deletion-of-a-fallen-seat-was-not-backed-up.md) |
 | I1014 | fixed | [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md) |
 | I1015 | fixed | [Someone who was out kept to a side that had died](bug-a-former-member-kept-a-dead-side.md) |
+| I1170 | fixed | [Where messages expire, couriers and slow sticks delivered nothing](bug-couriers-delivered-nothing-with-expiry.md) |
+| I1171 | fixed | [A box dropped confirmed mail with 99% of its room free](bug-a-box-dropped-mail-with-room-to-spare.md) |
+| I1172 | fixed | [Nobody visited a camp's box while the senior members were elsewhere](bug-nobody-visited-a-camps-box.md) |
+| I1173 | fixed | [An SOS was said to be in a box that lacked it](bug-an-sos-was-said-to-be-in-a-box-that-lacked-it.md) |
+| I1174 | fixed | [A restarted box was called full](bug-a-restarted-box-was-called-full.md) |
+| I1175 | open | [A late message kept the others of its epoch for twice their time](bug-a-late-message-kept-its-shelf-twice-as-long.md) |
+| I1176 | fixed | [A lost disk forgot `mail use`](bug-a-lost-disk-forgot-its-box.md) |

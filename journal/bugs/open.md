@@ -79,6 +79,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 - **K36. A removed member can remove others through one who has not heard.** Everyone is shown who did it. Add the victims again.
   Tests: `limits::known_issue_a_removed_member_removes_nobody_through_a_member_who_has_not_heard`, `model::known_issue_nobody_who_is_out_carries_in_a_removal_by_someone_removed_without_cause`.
 - **I57. An upgrade from 0.2.0 to 0.3.0 may have trusted a device that you had reported lost.** That took a group from which you had once removed it for cause, and in which it had a seat again that your report did not reach. Report it again. No test.
+- **I1175. A late message can keep the others of its epoch for their time again,** once for each sender. That takes a sender from whom no expiring message has come promptly since this node started, or whose clock is slow.
+  Test: `expiry::known_issue_a_silent_members_late_message_keeps_no_other_beyond_its_time`.
 - **K39. Former members can fetch the ledger for good.** It has all names, IDs and present addresses. Only a new group ends that.
   Test: `outsider::known_issue_a_former_member_learns_nothing_of_later_joiners`.
 - **K35. A removed member who reaches a newcomer first keeps them.** It reads what they write until the real group has invited them too. Their messages then wait for their own answer, and both sides report a schism. Confirm a join by voice.
