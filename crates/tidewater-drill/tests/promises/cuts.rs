@@ -10,9 +10,11 @@ use tidewater_drill::{
 };
 
 use crate::{
+    expiry::{GONE_S, KEEP_S, keep},
     handovers::{accepted, brief, join, pin},
     has,
     marks::marked,
+    present::{HAZARD, markers, somewhere},
     quick_link, reference_link, save, secs, settled, settled_on,
 };
 
@@ -181,4 +183,69 @@ fn the_witnesses_of_a_large_group_extend_a_cut_before_they_leave() {
     mesh.wait_for(secs(120), |mesh| has(mesh, 0, group, "old"));
     mesh.run_for(secs(30));
     assert_eq!(marked(&mesh, 0, group), [""; 0]);
+}
+
+/// Node 3's side turns on expiry, so its last message goes before its brief. Its remover has seen neither.
+#[test_case(false; "in its first seat")]
+#[test_case(true; "in a later seat")]
+fn a_former_members_work_counts_everywhere_although_their_last_message_has_expired(is_back: bool) {
+    let (mut mesh, group) = accepted(4, 4);
+    if is_back {
+        save(&mut mesh, 3, group, "first shift");
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(10));
+        join(&mut mesh, 0, group, 3);
+    }
+    mesh.partition([0..1, 1..4]);
+    pin(&mut mesh, 3, group, "north road");
+    keep(&mut mesh, 1, group, Some(KEEP_S));
+    save(&mut mesh, 3, group, "going off shift");
+    mesh.run_for(secs(GONE_S));
+    mesh.remove(0, group, 3);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(disputed_marks(&mesh), [""; 0]);
+    (0..3).for_each(|at| assert_eq!(brief(&mesh, at, group), ["north road"], "at {at}"));
+}
+
+/// Node 4 leaves and node 3 invites it back, while the other side removes node 3. It writes as the sides meet, under
+/// an epoch that lists its old seat, while node 2, who has seen the invitation, is off.
+fn write_in_a_seat_that_is_unknown(seed: u64) -> Option<(Script, GroupId)> {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 5, quick_link()), 5);
+    (0..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    mesh.partition([0..2, 2..5]);
+    mesh.remove(4, group, 4);
+    mesh.run_for(secs(10));
+    join(&mut mesh, 3, group, 4);
+    mesh.remove(0, group, 3);
+    for _ in 0..4 {
+        mesh.run_for(secs(2));
+        mesh.command(0, |node, now| node.refresh(now, group));
+    }
+    mesh.run_for(secs(3));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(15));
+    let write = |node: &mut tidewater_core::Node, now| {
+        node.send_with(now, group, somewhere("bridge out"), &[HAZARD], None)
+    };
+    mesh.call(4, write)?.ok()?;
+    mesh.run_for(secs(30));
+    (marked(&mesh, 0, group) == ["bridge out"]).then_some((mesh, group))
+}
+
+#[test]
+fn a_returners_marker_counts_also_for_those_who_had_it_before_the_join() {
+    let (mut mesh, group) =
+        (0..20).find_map(write_in_a_seat_that_is_unknown).expect("the marker should come first");
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(30));
+    if !mesh.roster(0, group).contains(4) {
+        join(&mut mesh, 0, group, 4);
+    }
+    mesh.run_for(secs(60));
+    assert_eq!(disputed_marks(&mesh), [""; 0]);
+    for at in [0, 1, 2] {
+        assert_eq!(markers(&mesh, at, group), ["bridge out"], "at {at}");
+    }
 }

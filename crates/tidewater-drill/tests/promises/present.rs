@@ -925,8 +925,7 @@ fn a_thiefs_brief_is_not_passed_on_while_its_removal_is_being_dated() {
 }
 
 #[test]
-#[should_panic(expected = "it is still on the map")]
-fn known_issue_a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off() {
+fn a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off() {
     let (mut mesh, group) = crate::handovers::accepted(6, 5);
     mesh.partition([0..3, 3..6]);
     mesh.remove(0, group, 3);
@@ -941,4 +940,33 @@ fn known_issue_a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off(
     mesh.run_for(secs(120));
     assert!(mesh.agree(group, [4, 5]) && markers(&mesh, 4, group).is_empty());
     assert_eq!(markers(&mesh, 5, group), [""; 0], "it is still on the map");
+}
+
+#[test_case(false; "at once")]
+#[test_case(true; "behind summaries")]
+fn a_guest_who_is_let_in_again_learns_all_that_has_ended(is_summarised: bool) {
+    let mesh = if is_summarised { Script::start_summarising(6, 4) } else { Script::start(6) };
+    let (mut mesh, group) = settled_on(mesh, 5);
+    (0..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    let rename_often = |mesh: &mut Script| {
+        for count in 0..30 * u32::from(is_summarised) {
+            mesh.command(0, |node, now| node.rename(now, group, &format!("{count}")));
+            mesh.run_for(secs(1));
+        }
+    };
+    mesh.partition([NodeSet::from_iter([2, 4]), NodeSet::from_iter([0, 1, 3, 5])]);
+    mesh.remove(2, group, 3);
+    join(&mut mesh, 3, group, 5);
+    let shift = Shift::begin(&mut mesh, group);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(5, group), Some(Standing::Out));
+    shift.change(&mut mesh, group);
+    rename_often(&mut mesh);
+    let guest = [mesh.person(5)];
+    mesh.command(0, |node, now| node.let_in(now, group, &guest));
+    mesh.run_for(secs(120));
+    shift.assert_known(&mut mesh, 5, group);
+    rename_often(&mut mesh);
+    shift.assert_known(&mut mesh, 5, group);
 }

@@ -124,6 +124,11 @@ impl History {
         records.scan(&self.removals_key(seat), tuning::MOST_FOLDED_REMOVALS)
     }
 
+    /// The depths of the invitations of someone that have been folded away.
+    pub fn invitations(&self, records: &Records, person: PersonId) -> Vec<u32> {
+        records.scan(&self.invitations_key(person), usize::MAX)
+    }
+
     /// All that has been added to a seat's cut, with its authors.
     pub fn extents(&self, records: &Records, seat: (PersonId, u32)) -> Vec<(PersonId, Extent)> {
         records.scan(&self.extents_key(seat), usize::MAX)
@@ -143,6 +148,7 @@ impl History {
         records.delete(&self.row_key(Mark::of(entry)));
         records.delete(&key(self.group, "folded").and(entry.id.0));
         self.removal_key(entry).inspect(|key| records.delete(key));
+        self.invitation_keys(entry).for_each(|key| records.delete(&key));
         for (at, extent) in (0u8..).zip(entry.update.extents()) {
             records.delete(&self.extents_key(extent.seat).and(entry.id.0).and([at]));
         }
@@ -197,7 +203,7 @@ impl History {
     /// It has been replaced by one that it has nothing in common with, whose updates are yet to be put.
     pub fn begin_again(&mut self, records: &mut Records, ledger: &Ledger) {
         records.erase_all(&Key::of(Table::Update, self.group));
-        for rows in ["extent", "folded", "removal", "summary"] {
+        for rows in ["extent", "folded", "invited", "removal", "summary"] {
             records.erase_all(&key(self.group, rows));
         }
         self.root = Mark::of(&ledger.graph().entries[0]);
@@ -568,6 +574,7 @@ impl History {
         let (entry, cut) = (&ledger.graph().entries[at], Mark::of(ledger.graph().cut_at(at)));
         records.put(&key(self.group, "folded").and(entry.id.0), &(entry.depth, cut));
         self.removal_key(entry).inspect(|key| records.put(key, &entry.update));
+        self.invitation_keys(entry).for_each(|key| records.put(&key, &entry.depth));
     }
 
     fn set_root(&mut self, records: &mut Records, root: Mark) {
@@ -600,6 +607,15 @@ impl History {
 
     fn removals_key(&self, (person, generation): (PersonId, u32)) -> Key {
         key(self.group, "removal").and(person.0).and(generation.to_be_bytes())
+    }
+
+    fn invitations_key(&self, person: PersonId) -> Key {
+        key(self.group, "invited").and(person.0)
+    }
+
+    fn invitation_keys(&self, entry: &Entry) -> impl Iterator<Item = Key> {
+        let invites = entry.update.invites().iter();
+        invites.map(|it| self.invitations_key(it.profile.person).and(entry.id.0))
     }
 
     fn extents_key(&self, (person, generation): (PersonId, u32)) -> Key {

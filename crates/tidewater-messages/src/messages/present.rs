@@ -17,7 +17,6 @@ use crate::{
         keyring,
     },
     ids::{GroupId, PersonId},
-    ledger::update::SignedUpdate,
     records::{Key, Records, Table},
 };
 
@@ -101,13 +100,8 @@ impl Present<'_> {
     pub(super) fn was_out_since(self, epoch: EpochTag) -> bool {
         let (book, known) = (&self.keys.book, keyring::load(self.records, self.group(), epoch));
         let depth = known.and_then(|it| self.depth(&it.0));
-        let invites_me =
-            |it: &&SignedUpdate| it.invites().iter().any(|it| it.profile.person == self.me);
         !self.is_of_own_seat(epoch)
-            || book
-                .updates()
-                .filter(invites_me)
-                .any(|it| book.depth_at(self.records, &[it.id()]) > depth)
+            || book.invitations(self.records, self.me).into_iter().any(|it| Some(it) > depth)
     }
 
     /// [`Present::is_of_seat`], for this node.
@@ -151,7 +145,8 @@ impl Present<'_> {
     /// The depth of someone's first join, by any key, or less if that is not on the disk.
     pub fn first_seated(self, person: PersonId) -> u32 {
         let first = self.keys.keyring.successor_keys.former_keys(person).last().unwrap_or(&person);
-        self.seated((*first, 0)).unwrap_or(0)
+        let invitations = self.keys.book.invitations(self.records, *first);
+        invitations.into_iter().fold(self.seated((*first, 0)).unwrap_or(0), u32::min)
     }
 
     /// Whether this node was there, or has been told all, since the end of the seat before this person's, and nobody has said so.

@@ -74,6 +74,27 @@ impl Twins {
         row.first().map(|&(epoch, position)| (epoch, position, number))
     }
 
+    /// The highest count up to this number's whose message `is_here`. A row expires as a whole, and takes its start with it.
+    pub fn last_kept(
+        &self,
+        records: &Records,
+        (sender, number): (PersonId, Number),
+        is_here: impl Fn(Place) -> bool,
+    ) -> Option<u32> {
+        let (run, from) = (self.run_key(sender, number), self.row_key(sender, number));
+        let (name, (epoch, position)) = records.scan_named(&run, &from, 1).next()?;
+        let is_here = |count| is_here((epoch, position, Number { count, ..number }));
+        if is_here(number.count) {
+            return Some(number.count);
+        }
+        let (mut kept, mut gone) = (!u32::from_be_bytes(*name.first_chunk()?), number.count);
+        while gone - kept > 1 {
+            let middle = kept.midpoint(gone);
+            *(if is_here(middle) { &mut kept } else { &mut gone }) = middle;
+        }
+        Some(kept).filter(|&it| is_here(it))
+    }
+
     /// Looks at two messages that one sender signed under one number. If they say different
     /// things the client is told, once for each sender.
     pub fn compare(
