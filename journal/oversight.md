@@ -33,7 +33,19 @@ So a former admin who is still a member can end an order with a tampered device,
 That is also what a reader shows who lacks the proof: one who got the ledger only as a later summary, or never had the handover.
 
 A relief is someone to whom the order's *sender* has handed over, or their relief in turn. Anyone may share history with a joiner, so anyone's handover would let two volunteers end any order.
-A handover leaves out what its reader was sent, so a relief who was a member all along has to be made an admin.
+
+## Which orders a handover gives
+
+At first any handover made a relief. That [failed in four ways](bugs/bug-a-handover-did-not-say-whom-it-made-a-relief.md). These were weighed on paper.
+
+| option | why not, or why |
+|---|---|
+| The message lists the orders' IDs | The keys for 100 readers leave room for about 50. And it would show later joiners IDs against which to try guesses at a text |
+| Each handover quotes those before it | A handover is never quoted, and the first may have expired |
+| **The file lists them, and the message's kind says whether there are any** | Chosen. Its readers know each order. The rest follow the line of reliefs as before, without the handovers that give nothing |
+
+A node that has been a member since the order checks that line itself. A later one takes the word of whoever named the order to it, so a tampered sharer can end an order at its own readers, who have only that sharer's word that it stood.
+When a handover expires, those that its readers have made go on standing for its sharer. Otherwise the third shift would be believed by nobody from then on.
 
 ## Open, and boxes
 

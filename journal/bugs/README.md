@@ -1279,7 +1279,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
 | I931 | open | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
 | I942 | fixed | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |
-| I874 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
+| I874 | fixed | [A guest who was let in again was told no ends](bug-a-guest-who-was-let-in-again-was-told-no-ends.md) |
 | I875 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
 | I876 | open | [A member lacked two handed-over markers](../checked-record.md#the-repeat) |
 | I877 | fixed | [A block waited for calm air, and went with the disk](bug-a-block-waited-for-calm-air.md) |
@@ -1352,3 +1352,10 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1174 | fixed | [A restarted box was called full](bug-a-restarted-box-was-called-full.md) |
 | I1175 | open | [A late message kept the others of its epoch for twice their time](bug-a-late-message-kept-its-shelf-twice-as-long.md) |
 | I1176 | fixed | [A lost disk forgot `mail use`](bug-a-lost-disk-forgot-its-box.md) |
+| I1200 | fixed | [A handover reordered a wiped sender's messages](bug-a-handover-reordered-a-wiped-senders-messages.md) |
+| I1201 | fixed | [An expired last message split the map](bug-an-expired-last-message-split-the-map.md) |
+| I1202 | fixed | [A returner's marker was barred where it outran her join](bug-a-returners-marker-was-barred.md) |
+| I1203 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
+| I1204 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
+| I1205 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
+| I1206 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |

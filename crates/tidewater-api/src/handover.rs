@@ -9,7 +9,7 @@ use tidewater_core::{
     api::{Brief, Error, Handover, MAX_QUOTES, Message, Pick, Quoted, Sieve},
     codec,
     files::{SealedFile, Sealer},
-    messages::quotes::{HandedFiles, Quotable, Quotes},
+    messages::quotes::{HandedFiles, Quotable, Quotes, sort_as_sent},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -345,8 +345,15 @@ async fn gather(
                 handed.extend(more.into_iter().flatten());
             }
         }
-        let to = to.to_vec();
-        let mut more = api.node.read(move |node, _| Ok(node.quote(events, &to))).await?;
+        let (to, is_remainder) = (to.to_vec(), after.sent > 0);
+        let mut more = api
+            .node
+            .read(move |node, _| {
+                // A relief may have been a member all along.
+                let orders = node.quote_orders(if is_remainder { &[] } else { &events }, &to);
+                Ok(Vec::from_iter(node.quote(events, &to).into_iter().chain(orders)))
+            })
+            .await?;
         more.extend(handed);
         more.retain(|Quotable { message, came_at_unix_s, .. }| {
             is_chosen(message.id)
@@ -368,7 +375,7 @@ async fn gather(
         }
     }
     all.found.iter_mut().for_each(|it| files.enclose(it));
-    all.found.sort_by_key(|it| it.message.clock);
+    sort_as_sent(&mut all.found, |it| &it.message);
     Ok(Gathered { misdated: seen.len() - all.found.len(), until: search.until, ..all })
 }
 
@@ -387,11 +394,10 @@ async fn pass_on(
     });
     let (mut rest, mut holding) = (recent.await?.into_iter(), Vec::new());
     while rest.len() > 0 {
-        let mut page = Vec::from_iter(rest.by_ref().take(PAGE));
+        let page = Vec::from_iter(rest.by_ref().take(PAGE));
         page.iter().for_each(|it| files.note(it));
         let page = api.node.read(move |node, now| {
-            page.retain(|it| node.may_pass_on(now, group, it));
-            Ok(page)
+            Ok(Vec::from_iter(page.into_iter().filter_map(|it| node.pass_on(now, group, it))))
         });
         holding.extend(page.await?);
     }

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{Handover, Message, Pick, Quoted, Sieve},
-    messages::quotes::Quotes,
+    messages::quotes::{Quotes, sort_as_sent},
 };
 use utoipa::ToSchema;
 
@@ -77,7 +77,7 @@ pub(crate) async fn find(
             all.extend(quotes.await?.into_iter().map(shared));
         }
     }
-    all.sort_by_key(|it| it.quote.message.clock);
+    sort_as_sent(&mut all, |it| &it.quote.message);
     Ok(all.split_off(all.len().saturating_sub(most)))
 }
 

@@ -73,6 +73,20 @@ impl Node {
         events.into_iter().filter_map(quotable).collect()
     }
 
+    /// The orders among these events whose oversight the user can give to some of these people, who may have read them.
+    pub fn quote_orders(&self, events: &[Event], to: &[PersonId]) -> Vec<Quotable> {
+        let is_meant = |it: &Message| it.order().is_some() && to.iter().any(|&to| to != it.sender);
+        let orders = events.iter().filter(|it| it.what.latest_message().is_some_and(is_meant));
+        let mut all = self.quote(orders.cloned().collect(), &[]);
+        all.retain(|it| it.gives_oversight);
+        all
+    }
+
+    /// Whether the user makes those to whom they hand a message its overseers.
+    fn gives_oversight(&self, group: GroupId, message: &Message) -> bool {
+        self.groups.get(group).is_ok_and(|it| it.may_give_oversight(&self.cx, message))
+    }
+
     /// The message in this place, if it may be shared.
     pub(super) fn quote_at(&self, group: GroupId, place: Place) -> Option<Quotable> {
         let (epoch, key) = keyring::load(&self.cx.records, group, place.0)?;
@@ -104,6 +118,7 @@ impl Node {
         let may_inherit = quotes::lacks_file(&message)
             && bearers::of(&self.cx.records, message.version(group)).is_some();
         Some(Quotable {
+            gives_oversight: self.gives_oversight(group, &message),
             message,
             came_at_unix_s: None,
             epoch,
@@ -136,14 +151,18 @@ impl Node {
         })
     }
 
-    /// Whether a message that was handed over may be handed on. Each handover is kept for its time anew,
+    /// A message that was handed over, if it may be handed on. Each handover is kept for its time anew,
     /// so one whose time is over is not.
-    pub fn may_pass_on(&self, now: Now, group: GroupId, quote: &Quotable) -> bool {
-        let Quotable { message, epoch: (_, header), .. } = quote;
+    pub fn pass_on(&self, now: Now, group: GroupId, quote: Quotable) -> Option<Quotable> {
+        let Quotable { message, epoch: (_, header), .. } = &quote;
         let age_s = now.unix_s.saturating_sub(message.sent_at_unix_s);
-        header.keep_s.is_none_or(|it| age_s < it.into())
+        let holds = header.keep_s.is_none_or(|it| age_s < it.into())
             && !self.is_void(group, message)
-            && !self.groups.get(group).is_ok_and(|it| it.is_told_ended(&self.cx, message))
+            && !self.groups.get(group).is_ok_and(|it| it.is_told_ended(&self.cx, message));
+        holds.then(|| Quotable {
+            gives_oversight: self.gives_oversight(group, &quote.message),
+            ..quote
+        })
     }
 
     /// A message's handover with a key for this node, if it is for that, or a spare key has come.

@@ -7,7 +7,7 @@ use crate::{
     api::Error,
     group::seats::held::{Circumstances, Owed},
     ids::GroupId,
-    messages::quotes::Quotes,
+    messages::quotes::{Quotes, sort_as_sent},
     time::Now,
 };
 
@@ -35,7 +35,9 @@ impl Node {
 
     fn send_owed(&mut self, group: GroupId, Owed { to, places }: &Owed) -> Result<(), Error> {
         let mut all = Vec::from_iter(places.iter().filter_map(|&it| self.quote_at(group, it)));
-        all.sort_by_key(|it| it.message.clock);
+        // Its user has chosen no relief.
+        all.iter_mut().for_each(|it| it.gives_oversight = false);
+        sort_as_sent(&mut all, |it| &it.message);
         debug_assert!(all.iter().all(|it| it.message.sender == self.cx.me), "only its own");
         let Some(since_unix_s) = all.iter().map(|it| it.message.sent_at_unix_s).min() else {
             return Ok(());

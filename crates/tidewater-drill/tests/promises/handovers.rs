@@ -87,6 +87,20 @@ pub fn share(mesh: &mut Script, by: NodeIndex, group: GroupId, to: NodeIndex) ->
     try_sharing(mesh, (by, to), group, (&quotes, 0), None).unwrap()
 }
 
+/// Shares what still holds of a handover that a node was given.
+pub fn pass_on(
+    mesh: &mut Script,
+    (by, to): (NodeIndex, NodeIndex),
+    group: GroupId,
+    given: MessageId,
+) -> MessageId {
+    let (all, handover) = open(mesh, by, group, given).unwrap();
+    let (node, now) = mesh.node(by).unwrap();
+    let quotes = all.pick(group, &handover, 0..all.quotes.len(), |_| true);
+    let quotes = quotes.filter_map(|it| node.pass_on(now, group, it)).collect();
+    try_sharing(mesh, (by, to), group, (&quotes, 0), None).unwrap()
+}
+
 fn file(mesh: &mut Script, at: NodeIndex, group: GroupId, id: MessageId) -> Vec<u8> {
     mesh.command(at, |node, now| node.fetch_file(now, group, id));
     let state = |mesh: &Script| mesh.node(at).unwrap().0.file(group, id).unwrap().state;
@@ -94,7 +108,7 @@ fn file(mesh: &mut Script, at: NodeIndex, group: GroupId, id: MessageId) -> Vec<
     mesh.command(at, |node, now| node.read_file(now, group, id, 0))
 }
 
-fn open(
+pub fn open(
     mesh: &mut Script,
     at: NodeIndex,
     group: GroupId,

@@ -13,10 +13,11 @@ use tidewater_drill::{
 use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
-    handovers::{accepted, join, say, share},
+    handovers::{accepted, join, pass_on, say, share},
     marks::marked,
     present::to_everyone,
     quick_link, secs, settled_on,
+    shared_questions::{ACCUSED, held, let_stay},
 };
 
 /// One order, of node 1's.
@@ -140,6 +141,81 @@ fn a_relief_oversees_what_its_sender_has_handed_them_and_no_other_order() {
     assert!(call.missing.is_empty() && call.left_out.len() == 2);
     it.call_off(5).unwrap();
     assert_eq!([0, 2, 3, 4, 5, 6].map(|at| it.fate(at)), [OFF; 6]);
+}
+
+/// Node 5 is the relief of the order's sender, and node 6, who joins later still, is its relief.
+fn hand_over_twice(it: &mut Shift, between: u64) {
+    join(&mut it.mesh, 0, it.group, 5);
+    let first = share(&mut it.mesh, 1, it.group, 5);
+    it.mesh.run_for(secs(between));
+    join(&mut it.mesh, 0, it.group, 6);
+    pass_on(&mut it.mesh, (5, 6), it.group, first);
+}
+
+#[test]
+fn the_third_shift_oversees_an_order_although_it_cannot_read_the_first_handover() {
+    let mut it = Shift::begin();
+    it.acknowledge(2);
+    hand_over_twice(&mut it, 0);
+    [1, 5].into_iter().for_each(|node| it.remove(node, node));
+    assert_eq!(it.look(6).map(|it| it.acknowledged), Ok(it.people([2])));
+    it.call_off(6).unwrap();
+    assert_eq!([0, 2, 3, 4, 6].map(|at| it.fate(at)), [OFF; 5]);
+}
+
+#[test]
+fn the_third_shift_is_believed_after_the_first_handover_has_expired() {
+    let mut it = Shift::begin();
+    keep(&mut it.mesh, 0, it.group, Some(3600));
+    hand_over_twice(&mut it, 2400);
+    let group = it.group;
+    it.mesh.wait_for(secs(3600), |mesh| mesh.node(5).unwrap().0.handed_orders(group).is_empty());
+    it.mesh.run_for(secs(60));
+    it.call_off(6).unwrap();
+    assert_eq!([0, 1, 2, 6].map(|at| it.fate(at)), [OFF; 4]);
+}
+
+#[test]
+fn someone_who_was_only_shown_an_order_makes_nobody_its_overseer() {
+    let mut it = Shift::begin();
+    join(&mut it.mesh, 0, it.group, 5);
+    let first = share(&mut it.mesh, 2, it.group, 5);
+    join(&mut it.mesh, 0, it.group, 6);
+    pass_on(&mut it.mesh, (5, 6), it.group, first);
+    assert_eq!(it.mesh.node(6).unwrap().0.handed_orders(it.group).len(), 1);
+    assert_eq!((it.look(6), it.call_off(6)), (Err(Error::UnknownMessage), Err(Error::NotAnAdmin)));
+}
+
+#[test]
+fn a_member_who_was_held_is_no_relief_for_being_handed_what_they_missed() {
+    let (mut mesh, group) = held(Script::start(6), 6);
+    mesh.command(ACCUSED, |node, now| node.accept(now, group));
+    let id = give(&mut mesh, 4, group);
+    let_stay(&mut mesh, 5, group, ACCUSED);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.node(ACCUSED).unwrap().0.handed_orders(group).len(), 1);
+    let mut it = Shift { mesh, group, id };
+    assert_eq!(it.call_off(ACCUSED), Err(Error::NotAnAdmin));
+    assert_eq!(it.look(ACCUSED), Err(Error::UnknownMessage));
+
+    // Nor do the others take the word of a device that goes past that refusal.
+    let sender = it.mesh.person(4);
+    say(&mut it.mesh, ACCUSED, group, "off", &[Extension::CallOff(CallOff { of: id, sender })]);
+    let fate = it.mesh.node(5).unwrap().0.fate(Version { group, sender, original: id, id });
+    assert_eq!(fate.map(|it| it.state), Some(FateState::Unknown));
+}
+
+#[test]
+fn a_thiefs_handover_makes_no_relief_even_for_those_who_had_taken_it() {
+    let mut it = Shift::begin();
+    it.mesh.partition([0..1, 1..7]);
+    it.mesh.remove_for_cause(0, it.group, 1);
+    it.mesh.run_for(secs(60));
+    share(&mut it.mesh, 1, it.group, 2);
+    assert!(it.look(2).is_ok());
+    it.mesh.heal();
+    it.mesh.run_for(secs(120));
+    assert_eq!(it.call_off(2), Err(Error::NotAnAdmin));
 }
 
 #[test]

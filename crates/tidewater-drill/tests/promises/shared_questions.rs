@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The member whom the other side removes. Nodes 1 and 2 are that side, and node 0 removes them.
-const ACCUSED: NodeIndex = 3;
+pub const ACCUSED: NodeIndex = 3;
 
 /// The two sides remove people and meet again. If that is `for_cause`, the removal of `whom` falls.
 fn split(mesh: &mut Script, group: GroupId, whom: &[NodeIndex], for_cause: bool) {
@@ -36,7 +36,7 @@ fn is_asked(mesh: &Script, node: NodeIndex, group: GroupId, whom: NodeIndex) -> 
     mesh.group(node, group).unwrap().questions.contains(&mesh.person(whom))
 }
 
-fn let_stay(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex) {
+pub fn let_stay(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex) {
     let person = mesh.person(whom);
     mesh.command(by, |node, now| node.withdraw(now, group, person));
 }
@@ -81,7 +81,7 @@ fn talk_goes_on_without_whom_the_other_side_has_removed_and_one_no_brings_them_b
 }
 
 /// Node 4 has written, so the accused is held. The other side is gone.
-fn held(mesh: Script, members: NodeIndex) -> (Script, GroupId) {
+pub fn held(mesh: Script, members: NodeIndex) -> (Script, GroupId) {
     let (mut mesh, group) = settled_on(mesh, members);
     split(&mut mesh, group, &[ACCUSED], false);
     (1..3).for_each(|it| mesh.inflict(it, NodeFault::Destroy));

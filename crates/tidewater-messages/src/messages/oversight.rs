@@ -1,4 +1,4 @@
-//! Who, beside its sender, may see the answers to an order and call it off: an admin, or a *relief* who was handed it.
+//! Who, beside its sender, may see the answers to an order and call it off: an admin, or a [relief](reliefs) whose handover names it.
 //!
 //! A node lets its user do that only while they are one. A reader can't tell when a message was written, and an order
 //! must not come back when its caller's shift ends. So there a call-off counts from anyone who is or has been one.
@@ -10,15 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::{
     answers,
     archive::name_under,
-    outdated,
     present::Present,
     quotes::Quotable,
+    reliefs,
     roll_call::{self, Subject},
     twins::Place,
 };
 use crate::{
     api::{CallOff, Error, Fate, FateState, MAX_REPLACED, Message, Order, Version},
-    epochs::keyring,
     ids::{GroupId, MessageId, Number, PersonId, UpdateId},
     records::{Key, Records, Table},
 };
@@ -58,12 +57,18 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     }
 }
 
-/// Takes in a checked message of the handover that lies at this place.
-pub fn note_quoted(records: &mut Records, group: GroupId, handover: Place, quote: &Quotable) {
+/// Takes in a checked message of the handover that lies at this place, with whether that [names](super::quotes::Quotes::names) it.
+pub fn note_quoted(
+    records: &mut Records,
+    group: GroupId,
+    handover: Place,
+    (quote, is_named): (&Quotable, Option<bool>),
+) {
     let (Some(order), (_, header)) = (quote.message.order(), &quote.epoch) else { return };
     let (ledger, life_s) = (header.ledger.to_vec(), header.keep_s.unwrap_or(u32::MAX));
     let (row, number) = (handed_key(group, order.id, handover), quote.quote.sealed.envelope.number);
     if !records.has(&row) {
+        is_named.inspect(|it| records.put(&named_key(group, order.id, handover), it));
         records.replace_secret(&row, Some(&Handed { handover, order, ledger, life_s, number }));
     }
 }
@@ -73,15 +78,14 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     if let Some(CallOff { of, .. }) = message.call_off() {
         records.erase_all(&called(group).and(of.0).and(message.sender.0).and(message.id.0));
     }
-    if message.handover().is_none() {
-        return;
-    }
+    let Some(handover) = message.handover() else { return };
     for row in records.scan::<Called>(&called(group), usize::MAX) {
-        if !row.was_relief && is_relief(records, group, row.by, row.of.sender) {
+        if !row.was_relief && reliefs::reaches(records, group, vec![row.of.sender], row.by) {
             let key = called(group).and(row.of.of.0).and(row.by.0).and(row.id.0);
             records.put(&key, &Called { was_relief: true, ..row });
         }
     }
+    reliefs::forget(records, group, place, &handover.to);
     forget_handed(records, group, |it| it == place);
 }
 
@@ -90,6 +94,7 @@ pub fn forget_handed(records: &mut Records, group: GroupId, is_meant: impl Fn(Pl
     for Handed { handover, order, .. } in all_handed(records, group) {
         if is_meant(handover) {
             records.erase_all(&handed_key(group, order.id, handover));
+            records.erase_all(&named_key(group, order.id, handover));
             if handed(records, group, order.id).is_none()
                 && roll_call::subject(records, group, order.id).is_none()
             {
@@ -106,7 +111,7 @@ pub fn all_handed(records: &Records, group: GroupId) -> Vec<Handed> {
 
 /// One of those.
 pub fn handed(records: &Records, group: GroupId, id: MessageId) -> Option<Handed> {
-    records.scan(&Key::of(Table::Version, group).and("handed").and(id.0), 1).pop()
+    records.scan(&handings(group, id), 1).pop()
 }
 
 /// An order that this node was sent or handed, or has written.
@@ -119,17 +124,23 @@ pub fn order(records: &Records, group: GroupId, id: MessageId) -> Option<Subject
 pub fn overseen(present: Present, id: MessageId) -> Result<Subject, Error> {
     let (records, group) = (present.records, present.group());
     let subject = order(records, group, id).ok_or(Error::UnknownMessage)?;
-    // A handover passes on the orders that are in it, and none that its sharer gives later.
-    let was_handed = || handed(records, group, id).is_some();
-    let may = subject.sender.is_none_or(|sender| {
-        is_admin(present, present.me) || was_handed() && relieves(present, present.me, sender)
-    });
+    let may = subject
+        .sender
+        .is_none_or(|sender| is_admin(present, present.me) || was_given(present, (id, sender)));
     may.then_some(subject).ok_or(Error::NotAnAdmin)
+}
+
+/// Whether the user's handover of a message gives its oversight: it is their own order, or one that they were given so.
+pub fn may_give(present: Present, message: &Message) -> bool {
+    message.order().is_some()
+        && (message.sender == present.me || was_given(present, (message.id, message.sender)))
 }
 
 /// Whether a member is told how the user has answered this sender's order.
 pub fn may_ask(present: Present, person: PersonId, sender: PersonId) -> bool {
-    is_admin(present, person) || relieves(present, person, sender)
+    is_admin(present, person)
+        || present.keys.book.seats().stands(person)
+            && reliefs::reaches(present.records, present.group(), vec![sender], person)
 }
 
 /// What has become of an order, if it has been called off by someone whose word counts.
@@ -142,7 +153,8 @@ pub fn fate(present: Present, Version { group, sender, id, .. }: Version) -> Opt
             && callers.insert(by)
             && (by == sender
                 || was_relief
-                || is_relief(records, group, by, sender)
+                || by == present.me
+                || reliefs::reaches(records, group, first_overseers(present, (id, sender)), by)
                 || present.keys.book.was_ever_admin(records, by))
     };
     let current =
@@ -155,24 +167,36 @@ fn is_admin(present: Present, person: PersonId) -> bool {
     present.keys.book.authority().admins.contains(&person)
 }
 
-fn relieves(present: Present, person: PersonId, sender: PersonId) -> bool {
-    present.keys.book.seats().stands(person)
-        && is_relief(present.records, present.group(), person, sender)
+/// Whether a handover has made the user an overseer of this sender's order. One that names none passes on all that are in it.
+fn was_given(present: Present, order @ (id, _): (MessageId, PersonId)) -> bool {
+    let (Present { records, me, .. }, group) = (present, present.group());
+    let gives = |&(handover, is_named): &(Place, Option<bool>)| {
+        is_named != Some(false) && !reliefs::givers(records, group, handover).is_empty()
+    };
+    present.keys.book.seats().stands(me)
+        && handovers_of(records, group, id).iter().any(gives)
+        && reliefs::reaches(records, group, first_overseers(present, order), me)
 }
 
-/// Whether a sender has handed over to someone, or to a relief who has in turn.
-fn is_relief(records: &Records, group: GroupId, person: PersonId, sender: PersonId) -> bool {
-    let sharer = |(epoch, at, _): Place| {
-        keyring::load(records, group, epoch)?.0.roster.get(usize::from(at)).copied()
-    };
-    let all = outdated::handovers(records, group).into_iter();
-    let all = Vec::from_iter(all.filter_map(|(place, (_, to))| Some((sharer(place)?, to))));
-    let (mut reliefs, mut next) = (BTreeSet::new(), vec![sender]);
-    while let Some(last) = next.pop() {
-        let given = all.iter().filter(|it| it.0 == last).flat_map(|it| &it.1);
-        next.extend(given.filter(|&&it| reliefs.insert(it)));
-    }
-    reliefs.contains(&person)
+/// An order's sender, from whom its line of reliefs runs. A node that has not been here ever since can't read the start
+/// of that line, so it also takes the word of whoever has named the order to it.
+fn first_overseers(present: Present, (id, sender): (MessageId, PersonId)) -> Vec<PersonId> {
+    let (records, group) = (present.records, present.group());
+    let epoch = roll_call::subject(records, group, id).and_then(|it| it.epoch);
+    let mut naming = handovers_of(records, group, id);
+    naming
+        .retain(|it| it.1 == Some(true) && epoch.is_none_or(|it| present.was_out_since(it.into())));
+    naming
+        .into_iter()
+        .flat_map(|it| reliefs::givers(records, group, it.0))
+        .chain([sender])
+        .collect()
+}
+
+/// The handovers that have brought an order, each with whether it names that.
+fn handovers_of(records: &Records, group: GroupId, id: MessageId) -> Vec<(Place, Option<bool>)> {
+    let all = records.scan::<Handed>(&handings(group, id), usize::MAX).into_iter();
+    all.map(|it| (it.handover, records.get(&named_key(group, id, it.handover)))).collect()
 }
 
 fn called(group: GroupId) -> Key {
@@ -180,5 +204,13 @@ fn called(group: GroupId) -> Key {
 }
 
 fn handed_key(group: GroupId, order: MessageId, handover: Place) -> Key {
-    name_under(Key::of(Table::Version, group).and("handed").and(order.0), handover)
+    name_under(handings(group, order), handover)
+}
+
+fn handings(group: GroupId, order: MessageId) -> Key {
+    Key::of(Table::Version, group).and("handed").and(order.0)
+}
+
+fn named_key(group: GroupId, order: MessageId, handover: Place) -> Key {
+    name_under(Key::of(Table::Version, group).and("named").and(order.0), handover)
 }

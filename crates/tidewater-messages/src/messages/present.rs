@@ -65,7 +65,11 @@ impl Present<'_> {
                 (outdated::told_fate(self, version), marker.or_else(|| Some(order()?.into())))
             }
         };
-        let is_from_before = || self.is_back(self.me) || markers::is_quoted(self.records, version);
+        let is_from_before = || {
+            self.is_back(self.me)
+                || self.keys.book.invitations(self.records, self.me).len() > 1
+                || markers::is_quoted(self.records, version)
+        };
         let may_have_missed_it = || epoch.map_or_else(is_from_before, |it| self.was_out_since(it));
         // A member who had a marked correction first may send word of it, which is then worth no more. But
         // it may as well be word of a true one that this node has missed, which its second mark shows.

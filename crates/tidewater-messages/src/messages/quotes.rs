@@ -4,7 +4,10 @@
 //! member can carry and check the outer layer, as of any file. Only the joiners open the inner one.
 //! Its key is also left with *stewards*, for a joiner's replacement: members who were sent all of it anyway.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
@@ -71,6 +74,8 @@ pub struct Quotable {
     pub may_inherit: bool,
     /// Some who were sent it, and what it encloses.
     pub readers: Roster,
+    /// Whether it is an order that its readers are to [oversee](super::oversight).
+    pub gives_oversight: bool,
 }
 
 impl Quotable {
@@ -135,24 +140,28 @@ pub struct Quotes {
     /// Some who were sent all of it. Only its sharer knows them.
     #[serde(skip)]
     pub readers: Roster,
-    /// What its sharer has sealed for itself, to know the remainder by after a lost disk. If there is any, it comes last.
+    /// What its sharer has sealed for itself, to know the remainder by after a lost disk. If there is any, it comes next.
     #[serde(skip)]
     pub sharers_note: Vec<u8>,
+    /// The orders whose oversight it gives. If there are any, they come last.
+    #[serde(skip)]
+    overseen: BTreeSet<MessageId>,
 }
 
 impl FromIterator<Quotable> for Quotes {
     fn from_iter<T: IntoIterator<Item = Quotable>>(all: T) -> Quotes {
         let (mut epochs, mut quotes, mut enclosed) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let mut readers = None::<Roster>;
+        let (mut readers, mut overseen) = (None::<Roster>, BTreeSet::new());
         for each in all {
             readers = Some(each.readers.among(readers.as_ref().unwrap_or(&each.readers)));
             epochs.extend([each.epoch]);
             quotes.push(each.quote);
+            overseen.extend(each.gives_oversight.then_some(each.message.id));
             enclosed.extend(each.enclosed.map(|it| (each.message.id, it)));
         }
         let readers = readers.unwrap_or_default();
         let headers = epochs.into_values().collect();
-        Quotes { headers, quotes, enclosed, readers, sharers_note: Vec::new() }
+        Quotes { headers, quotes, enclosed, readers, sharers_note: Vec::new(), overseen }
     }
 }
 
@@ -169,6 +178,9 @@ impl Quotes {
         let enclosed =
             BTreeMap::from_iter(self.enclosed.iter().filter(|it| it.1.0 >= since_unix_s));
         let plain = Zeroizing::new(match enclosed.is_empty() {
+            _ if !self.overseen.is_empty() => {
+                codec::encode(&(self, enclosed, &self.sharers_note, &self.overseen))
+            }
             _ if !self.sharers_note.is_empty() => {
                 codec::encode(&(self, enclosed, &self.sharers_note))
             }
@@ -196,6 +208,7 @@ impl Quotes {
                 .collect::<Option<_>>()
                 .ok_or(Error::BadHandover)?,
             messages: self.quotes.len() as u32,
+            gives_oversight: !self.overseen.is_empty(),
             keep_s: self.headers.iter().filter_map(|it| it.keep_s).min(),
             to,
             since_unix_s,
@@ -220,11 +233,21 @@ impl Quotes {
                 return Some(all);
             }
             let (enclosed, tail) = codec::decode_start(tail)?;
-            let sharers_note = if tail.is_empty() { Vec::new() } else { codec::decode(tail)? };
-            Some(Quotes { enclosed, sharers_note, ..all })
+            if tail.is_empty() {
+                return Some(Quotes { enclosed, ..all });
+            }
+            let (sharers_note, tail) = codec::decode_start(tail)?;
+            let overseen = if tail.is_empty() { BTreeSet::new() } else { codec::decode(tail)? };
+            Some(Quotes { enclosed, sharers_note, overseen, ..all })
         };
         let is_as_told = |it: &Quotes| it.quotes.len() == handover.messages as usize;
         open().filter(is_as_told).ok_or(Error::FileUnreadable)
+    }
+
+    /// Whether they give the oversight of an order. None if they don't say, as those of releases up to 0.4.0 don't.
+    pub fn names(&self, handover: &Handover, order: MessageId) -> Option<bool> {
+        (!handover.gives_oversight || !self.overseen.is_empty())
+            .then(|| handover.gives_oversight && self.overseen.contains(&order))
     }
 
     /// The IDs of all, whoever has signed them.
@@ -256,6 +279,9 @@ impl Quotes {
         let check = move |quote @ Quote { author, sealed, .. }: &Quote| {
             let (id, header) = *epochs.get(&sealed.envelope.epoch)?;
             let mut message = Message { epoch: Some(id), ..quote.unchecked(group)? };
+            if let Some(clocks) = sealed.envelope.clocks() {
+                (message.steady_unix_s, message.clock) = clocks;
+            }
             let enclosed = self.enclosed.get(&message.id).filter(|_| lacks_file(&message));
             let file = enclosed.map(|it| Extension::read_all(std::slice::from_ref(&it.1)));
             message
@@ -275,11 +301,26 @@ impl Quotes {
                     enclosed: enclosed.cloned(),
                     may_inherit: true,
                     readers: readers.clone(),
+                    gives_oversight: false,
                 }
             })
         };
         self.quotes.get(some).unwrap_or_default().iter().filter_map(check)
     }
+}
+
+/// Puts messages in the order of the app's timeline. A sender's logical clock starts again after a lost disk, so each
+/// message goes by the highest clock of all that its sender wrote up to it.
+pub fn sort_as_sent<T>(all: &mut [T], message: impl Fn(&T) -> &Message) {
+    let turn = |it: &Message| (it.sender, it.steady_unix_s, it.clock, it.id);
+    let mut clocks = BTreeMap::from_iter(all.iter().map(&message).map(|it| (turn(it), it.clock)));
+    let mut highest = BTreeMap::new();
+    for ((sender, ..), clock) in &mut clocks {
+        let so_far = highest.entry(*sender).or_default();
+        *so_far = (*clock).max(*so_far);
+        *clock = *so_far;
+    }
+    all.sort_by_cached_key(|it| (clocks[&turn(message(it))], turn(message(it))));
 }
 
 /// Whether a message is a correction whose file, if any, is its original's.
