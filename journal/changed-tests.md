@@ -1794,3 +1794,6 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 | `requests::a_block_in_a_backup_gives_up_no_seat_…` | A group in which the user has written is no request after the restore | It had asserted I1006. The rest is as it was |
 | `requests::someone_who_is_blocked_cannot_put_a_user_back_…` | The kept group is no request. The inviter now writes, and only the earlier text is given | It had asserted I1010, and took `is_request` for silence. It now checks the silence itself |
 | The unit tests of `settings_backup` and of earlier releases' copies | They use the new types, and the latter has 0.4.0's groups too | The same assertions |
+## With call-offs that end every version
+
+- The judge of `present_swarm` demands that a call-off ends every version of its order. It used to demand that a correction which crossed one holds, which was [the bug](bugs/bug-a-correction-undid-a-call-off.md). Its seeds and draws are as they were.

@@ -68,7 +68,7 @@ Marks have [a source](bugs/bug-word-of-a-thiefs-end-stays.md) now too, and hears
 | The other runs of `present_swarm` | 1100 to 1199 | 1155 and 1182 fail with oversight, as they do without these changes |
 
 By their stories alone: in 1155 a member pins who has not heard that there are admins, and the judge expects that to count. In 1182 an admin pins straight after a heal.
-Its new `Brief` keeps only the rivals whose messages it holds (`pins::hashes`), so one that the ledger already names is dropped unseen. That is I900. To keep every named hash would keep for good those whose texts are gone. No fix was tried.
+Its new `Brief` keeps only the rivals whose messages it holds (`pins::hashes`), so one that the ledger already names is dropped unseen. That is I900. To keep every named hash would keep for good those whose texts are gone. [It does now](bugs/bug-an-admins-pin-took-down-an-unseen-rival.md), up to the length of the list.
 
 ## What is left
 

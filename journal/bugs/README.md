@@ -1359,3 +1359,6 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1204 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
 | I1205 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
 | I1206 | fixed | [A handover did not say whom it made a relief](bug-a-handover-did-not-say-whom-it-made-a-relief.md) |
+| I1207 | fixed | [A correction undid a call-off](bug-a-correction-undid-a-call-off.md) |
+| I1208 | fixed | [A roll call had reached a later joiner](bug-a-roll-call-had-reached-a-later-joiner.md) |
+| I900 | fixed | [An admin's pin took down a rival that its author had not seen](bug-an-admins-pin-took-down-an-unseen-rival.md) |

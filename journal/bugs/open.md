@@ -114,7 +114,6 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 - **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.
   Test: `passed_briefs::known_issue_a_call_that_is_closed_during_a_join_stays_closed`.
 - **I876. A member lacked two handed-over markers,** in [one record](../checked-record.md#the-repeat). No test.
-- **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
 - **I970. [Over 200 messages after a lost disk sort among older ones](bug-many-messages-after-a-wipe-sort-too-early.md),** in the app and its export, if they are written before the holders of those are back.
   Test: the case `clients/wiped_senders_messages_sort_above_its_old_ones`.
 - **I969. [A replacement is asked again](bug-a-replacement-was-asked-what-it-had-answered.md)** for what the lost device had acknowledged. The sender's roll call is right.

@@ -11,7 +11,7 @@ use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
     handovers::{accepted, brief, join, pin},
-    organised, refusal, secs,
+    ms, organised, quick_link, refusal, secs, settled_on,
 };
 
 #[track_caller]
@@ -192,4 +192,33 @@ fn a_pin_that_is_retried_after_a_lost_disk_has_the_same_id(
         mesh.run_for(secs(1) / 100);
     }
     assert_eq!(pin_by_key(&mut mesh, group), Ok(id));
+}
+
+/// Node 0 pins just after a heal, when its ledger names the other camp's pin, whose text has yet to come.
+fn pin_beside_an_unseen_rival(seed: u64) -> Option<(Script, GroupId)> {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 4, quick_link()), 4);
+    (0..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    choose(&mut mesh, 0, group, &[0, 2]);
+    pin(&mut mesh, 0, group, "old");
+    mesh.partition([0..2, 2..4]);
+    pin(&mut mesh, 2, group, "south");
+    mesh.run_for(secs(30));
+    mesh.heal();
+    (0..60_000).find(|_| {
+        mesh.run_for(ms(1));
+        brief(&mesh, 0, group) != ["old"]
+    })?;
+    brief(&mesh, 0, group).is_empty().then_some(())?;
+    pin(&mut mesh, 0, group, "north");
+    Some((mesh, group))
+}
+
+#[test]
+fn an_admins_pin_takes_down_no_rival_that_its_author_has_not_seen() {
+    let (mut mesh, group) =
+        (0..20).find_map(pin_beside_an_unseen_rival).expect("the ledger should come first");
+    mesh.run_for(secs(60));
+    check(&mesh, group, 0..4, &["north", "south"]);
+    pin(&mut mesh, 0, group, "both");
+    check(&mesh, group, 0..4, &["both"]);
 }

@@ -7,13 +7,14 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
+    scenario::NodeSet,
     sim::{Hardware, Script},
 };
 
 use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
-    handovers::{accepted, join, pass_on, say, share},
+    handovers::{accepted, join, pass_on, revise, say, share},
     marks::marked,
     present::to_everyone,
     quick_link, secs, settled_on,
@@ -303,4 +304,45 @@ fn no_order_asks_a_box() {
             (it.people([0, 2]), vec![], 3)
         );
     }
+}
+
+#[test]
+fn a_call_off_ends_a_correction_that_has_crossed_it_also_for_someone_who_was_out() {
+    let mut it = Shift::begin();
+    let (group, original, sender) = (it.group, it.id, it.mesh.person(1));
+    it.mesh.partition(
+        [&[0, 2, 3, 5, 6][..], &[1, 4]].map(|it| it.iter().copied().collect::<NodeSet>()),
+    );
+    let (text, with) = (to_everyone("leave it by noon"), revise(original, false));
+    let id = it.mesh.command(1, |node, now| node.send_with(now, group, text, &with, None));
+    it.remove(0, 4);
+    it.call_off(0).unwrap();
+    it.mesh.heal();
+    it.mesh.run_for(secs(60));
+    join(&mut it.mesh, 0, group, 4);
+    for at in 0..5 {
+        let node = it.mesh.node(at).unwrap().0;
+        let fate = node.fate(Version { group, sender, original, id });
+        assert_eq!(
+            (fate.map(|it| it.state), node.awaits_answer(group, id)),
+            (OFF, false),
+            "at {at}"
+        );
+    }
+}
+
+#[test]
+fn an_order_has_not_reached_a_later_joiner_who_has_deleted_the_group() {
+    let mut it = Shift::begin();
+    let group = it.group;
+    join(&mut it.mesh, 0, group, 5);
+    let second = give(&mut it.mesh, 1, group);
+    it.remove(0, 5);
+    it.mesh.command(5, |node, now| node.delete(now, group));
+    it.mesh.run_for(secs(5));
+    join(&mut it.mesh, 0, group, 5);
+    it.look(1).unwrap();
+    look(&mut it.mesh, 1, group, second).unwrap();
+    let call = it.look(1).unwrap();
+    assert_eq!((call.left_out, call.reached), (it.people([5]), it.people([0, 2, 3, 4])));
 }

@@ -293,10 +293,16 @@ impl Run {
     fn faults(&mut self, at: NodeIndex, sealed: &[Message]) -> Vec<String> {
         let (group, members, mut faults) =
             (self.group, self.mesh.roster(0, self.group), Vec::new());
+        let original = |id| {
+            sealed
+                .iter()
+                .find(|it| it.id == id && !it.is_cancellation())
+                .map_or(id, |it| it.version(group).original)
+        };
         let ends = |later: &Message, it: &Message| {
             later.revision().is_some_and(|end| end.replaced().any(|id| id == it.id))
                 || later.pin().is_some_and(|end| end.replaces.contains(&it.id))
-                || later.call_off().is_some_and(|end| end.of == it.id)
+                || later.call_off().is_some_and(|end| original(end.of) == original(it.id))
                 || later.unmarks() == Some(it.version(group).original)
         };
         let stands = |it: &&Message| !sealed.iter().any(|later| ends(later, it));

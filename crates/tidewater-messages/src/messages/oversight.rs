@@ -15,6 +15,7 @@ use super::{
     reliefs,
     roll_call::{self, Subject},
     twins::Place,
+    versions,
 };
 use crate::{
     api::{CallOff, Error, Fate, FateState, MAX_REPLACED, Message, Order, Version},
@@ -143,10 +144,12 @@ pub fn may_ask(present: Present, person: PersonId, sender: PersonId) -> bool {
             && reliefs::reaches(present.records, present.group(), vec![sender], person)
 }
 
-/// What has become of an order, if it has been called off by someone whose word counts.
-pub fn fate(present: Present, Version { group, sender, id, .. }: Version) -> Option<Fate> {
+/// What has become of an order, if any version of it has been called off by someone whose word counts.
+pub fn fate(present: Present, version @ Version { group, sender, .. }: Version) -> Option<Fate> {
     let records = present.records;
-    let rows = records.scan::<Called>(&called(group).and(id.0), usize::MAX);
+    records.has_any(&called(group)).then_some(())?;
+    let calls = |id: MessageId| records.scan::<Called>(&called(group).and(id.0), usize::MAX);
+    let family = versions::family(records, version);
     let mut callers = BTreeSet::new();
     let counts = |&Called { by, of, was_relief, .. }: &Called| {
         of.sender == sender
@@ -154,12 +157,12 @@ pub fn fate(present: Present, Version { group, sender, id, .. }: Version) -> Opt
             && (by == sender
                 || was_relief
                 || by == present.me
-                || reliefs::reaches(records, group, first_overseers(present, (id, sender)), by)
+                || reliefs::reaches(records, group, first_overseers(present, (of.of, sender)), by)
                 || present.keys.book.was_ever_admin(records, by))
     };
-    let current =
-        Vec::from_iter(rows.into_iter().filter(counts).map(|it| it.id).take(MAX_REPLACED));
-    (!current.is_empty() && order(records, group, id).is_some())
+    let counting = family.iter().copied().flat_map(calls).filter(counts);
+    let current = Vec::from_iter(counting.map(|it| it.id).take(MAX_REPLACED));
+    (!current.is_empty() && family.iter().any(|&it| order(records, group, it).is_some()))
         .then_some(Fate { state: FateState::Withdrawn, current })
 }
 
