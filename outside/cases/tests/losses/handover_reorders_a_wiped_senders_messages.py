@@ -1,9 +1,8 @@
 """I1200. A handover must have a sender's messages in the order sent, also once that sender has lost a disk.
 
 Ana writes five messages while Cy is off, the last being "The bridge is OPEN". Her disk is lost while Ben is off.
-She goes on without him, and writes "The bridge is CLOSED". Ben returns, and has all in the order sent.
-He adds a relief, and hands over the last hour. In the control Ana keeps her disk.
-"""
+She goes on without him, and writes "The bridge is CLOSED". Ben returns, and has all in the order sent. He adds a
+relief, and hands over the last hour. In the control Ana keeps her disk."""
 
 import time
 

@@ -1,5 +1,5 @@
-"""I1205. Ana hands her shift over to Ben, who has read her order as a member. He must then oversee it, and no later one.
-Control: Ben joins after the order."""
+"""I1205. Ana hands her shift over to Ben, who has read her order as a member. He must then oversee it, and no later
+one. Control: Ben joins after the order."""
 
 from harness.case import CONTROL, need, show, unless, until, verdict
 from harness.node import Node

@@ -1,7 +1,6 @@
 """I1207. The sender has opened a correction, as the app does, when an admin calls the order off. He then sends it.
 
-Control: he opens it after the call-off, and is refused.
-"""
+Control: he opens it after the call-off, and is refused."""
 
 import time
 

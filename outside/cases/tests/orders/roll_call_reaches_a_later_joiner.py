@@ -1,8 +1,7 @@
 """I1208. Ana gives one order before Di joins, and one after. Di is removed, deletes the group, and is added again.
 Ana's roll call of the first order then has Di as `reached`, though it was never sent to her.
 
-Control: Di does not delete the group.
-"""
+Control: Di does not delete the group."""
 
 import time
 
@@ -27,4 +26,9 @@ for _ in range(12):
     time.sleep(1)
 roll = ana.get(f"/v1/groups/{g}/messages/{first}/roll-call")
 say("Di is in", [key for key, some in roll.items() if di.id in some])
-verdict(unless(di.id in roll["left_out"] and di.id not in roll["reached"], "the order from before Di's join is said to have reached her"))
+verdict(
+    unless(
+        di.id in roll["left_out"] and di.id not in roll["reached"],
+        "the order from before Di's join is said to have reached her",
+    )
+)

@@ -1,5 +1,5 @@
-"""I1203. Ana hands an order over to Bo, and Bo to Cai, who joins later still. Once Ana and Bo have left, Cai must list it, see
-its answers and call it off. Control: Cai has joined before Ana's handover to Bo."""
+"""I1203. Ana hands an order over to Bo, and Bo to Cai, who joins later still. Once Ana and Bo have left, Cai must list
+it, see its answers and call it off. Control: Cai has joined before Ana's handover to Bo."""
 
 from harness.case import CONTROL, need, unless, until, verdict
 from harness.handover import hand
