@@ -1362,3 +1362,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1207 | fixed | [A correction undid a call-off](bug-a-correction-undid-a-call-off.md) |
 | I1208 | fixed | [A roll call had reached a later joiner](bug-a-roll-call-had-reached-a-later-joiner.md) |
 | I900 | fixed | [An admin's pin took down a rival that its author had not seen](bug-an-admins-pin-took-down-an-unseen-rival.md) |
+| I1209 | fixed | [A closed SOS was read as a marker](bug-a-closed-sos-was-read-as-a-marker.md) |

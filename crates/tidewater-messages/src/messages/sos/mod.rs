@@ -343,7 +343,7 @@ impl Call {
 }
 
 fn stubs(group: GroupId) -> Key {
-    Key::of(Table::Marker, group).and("ended sos")
+    Key::of(Table::Marker, group).and("closed sos")
 }
 
 fn all(group: GroupId) -> Key {
