@@ -122,6 +122,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [trying Day one](trying-day-one.md) | Can a newcomer set up two camps from that page alone? |
 | | [trying the documents](trying-the-documents.md) | Can a newcomer find the winner rule, and follow a message, from the README alone? |
 | | [trying orders](trying-orders.md) | Do orders, SOS and the brief outlast a change of shift, for someone who did not write them? |
+| | [doubts in rosters](doubts-in-rosters.md) | What if a sheet can be meant in two ways, and when are two names the same? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |

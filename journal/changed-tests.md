@@ -1797,3 +1797,4 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 ## With call-offs that end every version
 
 - The judge of `present_swarm` demands that a call-off ends every version of its order. It used to demand that a correction which crossed one holds, which was [the bug](bugs/bug-a-correction-undid-a-call-off.md). Its seeds and draws are as they were.
+- `untidy::tests::headings_are_known_in_spanish_…` demanded that a column under an unknown heading is guessed to be the teams, which is the bug I1233. It now demands that no group is made, and the same groups as before once the user has chosen the column.

@@ -1363,3 +1363,10 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1208 | fixed | [A roll call had reached a later joiner](bug-a-roll-call-had-reached-a-later-joiner.md) |
 | I900 | fixed | [An admin's pin took down a rival that its author had not seen](bug-an-admins-pin-took-down-an-unseen-rival.md) |
 | I1209 | fixed | [A closed SOS was read as a marker](bug-a-closed-sos-was-read-as-a-marker.md) |
+| I1230 | fixed | [The call signs 0 and 1 were dropped, and 007 lost its zeros](bug-the-call-signs-0-and-1-were-dropped.md) |
+| I1231 | fixed | [Merged cells gave wrong people and groups](bug-merged-cells-gave-wrong-people-and-groups.md) |
+| I1232 | fixed | [Someone in two camps made a third camp, or two people](bug-two-camps-made-a-third.md) |
+| I1233 | fixed | [A guess made an illness a group, and a chef a lead](bug-a-guess-made-an-illness-a-group.md) |
+| I1234 | fixed | [A roster's slips became groups, and vacancies people](bug-a-rosters-slips-became-groups.md) |
+| I1235 | fixed | [A stray cell took gigabytes](bug-a-stray-cell-took-gigabytes.md) |
+| I1236 | fixed | [A desk refused the spreadsheet that set it up](bug-a-desk-refused-the-sheet-that-set-it-up.md) |

@@ -15,6 +15,10 @@ import { inspect } from "./harness/inspect.js";
 import { LONG_PATIENCE_MS, until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
 
+/** One of the program's own samples. */
+const sample = (name) =>
+  new URL(`../../crates/tidewater/tests/rosters/${name}`, import.meta.url).pathname;
+
 const csv = (text, encoding) => ({
   name: "people.csv",
   mimeType: "text/csv",
@@ -151,6 +155,122 @@ test("one person on two rows, and two teams in one cell, lose no team", async (t
   ]);
   await marta.press("Next");
   await marta.sees("Your organisation");
+});
+
+/** An operator at the second step, with this file. */
+async function checking(t, file) {
+  const { newBox, operate } = await depot(t);
+  const marta = await operate(await newBox());
+  await pick(marta.button("Choose the spreadsheet"), file);
+  await marta.sees("Which column is which");
+  await marta.press("Next");
+  await marta.sees("Check people and groups");
+  return marta;
+}
+
+const answer = ({ page }, question, word) => page.getByLabel(question).selectOption(word);
+
+test("the call signs 0, 1 and 007 are kept, and a merged name is read once", async (t) => {
+  const marta = await checking(t, sample("signs.xlsx"));
+  assert.deepEqual(await listed(marta, "People"), [
+    "Ana Ruiz: Boats, Camp 1, Everyone",
+    "Ben Okafor: Boats, Camp 1, Everyone",
+    "Ali Ali: Camp 1, Everyone, Medical",
+    "Di Lo: Camp 1, Everyone, Medical",
+  ]);
+  const signs = await marta.page.locator(".rows td > small").allTextContents();
+  assert.deepEqual(
+    signs.map((it) => it.replace(/[\u2068\u2069]/g, "")),
+    ["1", "007", "0", "K-012"],
+  );
+});
+
+test("merged cells that were saved as CSV, and two spellings, are asked about", async (t) => {
+  const rows = [
+    "Name;;Team;Camp",
+    "First;Last;;",
+    "Ana;Ruiz;Médicos;North",
+    "Ben;Oku;;",
+    "Ana;Paz;Medicos;South",
+    "Di;Lo;〃;",
+  ];
+  const marta = await checking(t, csv(rows.join("\r\n")));
+  await marta.sees("Questions to answer first: 3");
+  assert.ok(await marta.button("Next").isDisabled());
+  await inspect(marta, "setup-questions");
+  await answer(marta, /Under .*Team/, "Yes");
+  await answer(marta, /Under .*Camp/, "Yes");
+  await answer(marta, /the same team or camp/, "Yes");
+  await marta.stopsSeeing("Questions to answer first");
+  assert.deepEqual(await listed(marta, "People"), [
+    "Ana Ruiz: Everyone, Médicos, North",
+    "Ben Oku: Everyone, Médicos, North",
+    "Ana Paz: Everyone, Médicos, South",
+    "Di Lo: Everyone, Médicos, South",
+  ]);
+});
+
+test("someone in two camps is one person in both, and makes no third", async (t) => {
+  const rows = [
+    "Name;Camp",
+    "Ana;North, South",
+    "Ben;North/South",
+    "Cy Lee;North",
+    "Cy Lee;South",
+    "Di;North",
+  ];
+  const marta = await checking(t, csv(rows.join("\n")));
+  await marta.sees("Questions to answer first: 1");
+  await answer(marta, /Cy Lee.* is listed in several camps/, "Yes");
+  await marta.stopsSeeing("Questions to answer first");
+  await marta.press("Change row 6");
+  await marta.page.locator("input[name=camp]").fill("North, South");
+  await marta.press("Use this");
+  const both = ["Ana", "Ben", "Cy Lee", "Di"].map((it) => `${it}: Everyone, North, South`);
+  await until("all are in both", async () => `${await listed(marta, "People")}` === `${both}`);
+  await marta.press("Next");
+  const camps = marta.page.getByLabel("This box is for").locator("option");
+  await marta.sees("Your organisation");
+  assert.deepEqual(await camps.allTextContents(), ["North", "South"]);
+});
+
+test("no guess makes an illness a group or a chef a lead, and titles may be teams", async (t) => {
+  const rows = [
+    "Name,Medical conditions,Role",
+    "BOATS,,",
+    "Ana,HIV,Chef",
+    "Ben,HIV,Admin assistant",
+    "MEDICAL,,",
+    "Cy,Asthma,Police officer",
+    "Di,Asthma,Team leader",
+  ];
+  const marta = await checking(t, csv(rows.join("\n")));
+  await marta.sees("People: 4. Leads: 1. Groups: 2.");
+  await answer(marta, /Do these titles name the team/, "Yes");
+  await marta.stopsSeeing("Questions to answer first");
+  assert.deepEqual(await listed(marta, "People"), [
+    "Ana: BOATS, Everyone",
+    "Ben: BOATS, Everyone",
+    "Cy: Everyone, MEDICAL",
+    "Di: Everyone, Leads, MEDICAL",
+  ]);
+});
+
+test("changing one twin's teams leaves the other's name alone", async (t) => {
+  const marta = await checking(t, csv("Name,Radio,Team\nHana,1,Boats\nHana,2,Boats"));
+  await marta.press("Change row 2");
+  await marta.page.locator("input[name=teams]").fill("Vans");
+  await marta.press("Use this");
+  await marta.sees("Groups: 3.");
+  const twins = await listed(marta, "Names on several rows");
+  assert.deepEqual(twins, ["Hana (1): Everyone, Vans", "Hana (2): Boats, Everyone"]);
+});
+
+test("a stray far cell is named", async (t) => {
+  const { newBox, operate } = await depot(t);
+  const marta = await operate(await newBox());
+  await pick(marta.button("Choose the spreadsheet"), sample("far.ods"));
+  await marta.sees("Cell J1048576 of sheet 1 lies far from the list");
 });
 
 test("the page does nothing for someone who lacks the link", async (t) => {

@@ -8,10 +8,11 @@ pub use tidewater_api::host::KitGroup;
 use tidewater_core::{GroupId, Identity};
 use utoipa::ToSchema;
 
-use crate::{folder::Folder, sealed};
+use crate::{folder::Folder, roster::untidy::Choices, sealed};
 
 const FILE: &str = "kit";
 const IDS: &str = "kit-ids";
+const CHOICES: &str = "kit-choices";
 
 /// Writes the list into a new folder.
 pub fn save(folder: &Folder, identity: &Identity, groups: &[KitGroup]) -> Result<()> {
@@ -50,4 +51,14 @@ pub(crate) fn load_ids(
     fingerprint: &str,
 ) -> Option<Vec<RosterGroup>> {
     sealed::load(&folder.path().join(IDS), identity, &format!("{IDS} {fingerprint}")).ok()?
+}
+
+/// Writes into a new box's folder how the set-up page has read its spreadsheet.
+pub(crate) fn save_choices(folder: &Folder, identity: &Identity, choices: &Choices) -> Result<()> {
+    sealed::save(&folder.path().join(CHOICES), identity, CHOICES, choices)
+}
+
+/// Those, if the folder was made by that page after release 0.4.0.
+pub(crate) fn load_choices(folder: &Folder, identity: &Identity) -> Result<Option<Choices>> {
+    sealed::load(&folder.path().join(CHOICES), identity, CHOICES)
 }

@@ -81,11 +81,11 @@ async function showSecret(recruit) {
 
 /**
  * For someone who has had a device: the phone replaces that, or is another person's.
- * @param {{ recruit: Recruit, device: { id: string, is_revoked: boolean }, enrol: Enrolling, goesOn: boolean }} props
+ * @param {{ recruit: Recruit, device: { id: string, name: string, is_revoked: boolean }, enrol: Enrolling, goesOn: boolean }} props
  */
 function Namesake({ recruit, device, enrol, goesOn }) {
   const { run, busy, error } = useCommand();
-  const name = isolated(recruit.name);
+  const name = isolated(device.name);
   /** @param {Partial<Recruit>} answer */
   const goOn = (answer) => () => run(() => enrol({ ...recruit, ...answer }));
   const report = () => openRevoke(name, device.id, goesOn ? () => enrol(recruit) : undefined);
@@ -94,6 +94,7 @@ function Namesake({ recruit, device, enrol, goesOn }) {
     : [t.desk.nameTaken, t.desk.reportLost, report];
   return html`
     <${Dialog} title=${name}>
+      ${device.name !== recruit.name && html`<p>${t.desk.looksLike(isolated(recruit.name), name)}</p>`}
       <p>${note}</p>
       <${Problem} error=${error} />
       ${state.organisation && html`<button class="primary" disabled=${busy} onClick=${onClick}>${label}</button>`}

@@ -18,6 +18,9 @@ import { useState } from "../ui.js";
  * @property {boolean} [has_teams_by_camp]
  * @property {Record<number, Facts | null>} [corrections]
  * @property {number[]} [same_people]
+ * @property {Record<string, boolean>} [answers]
+ *
+ * @typedef {{ id: string, matter: string, texts: string[], rows: number[], answer: boolean | null }} Doubt
  *
  * @typedef {object} Line
  * @property {number} row
@@ -27,6 +30,7 @@ import { useState } from "../ui.js";
  * @property {string | null} omission
  * @property {string} text
  * @property {boolean} is_twin
+ * @property {string} plain_name
  * @property {number | null} repeats
  * @property {string[]} groups
  * @property {string[]} mistakes
@@ -38,6 +42,7 @@ import { useState } from "../ui.js";
  * @property {string[]} lead_words
  * @property {Line[]} lines
  * @property {string[]} camps
+ * @property {Doubt[]} doubts
  *
  * @typedef {{ file: string, encoding?: string, choices: Choices }} Spreadsheet
  * @typedef {{ file_name: string, for_box: string | null, bytes: string, sha256: string }} Download

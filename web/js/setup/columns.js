@@ -65,6 +65,7 @@ export function Columns({ reading, choose, busy, problem, ...ways }) {
       heading_row: undefined,
       corrections: {},
       same_people: [],
+      answers: {},
       ...FORGOTTEN,
     });
   /** @param {{ target: HTMLInputElement }} event */
@@ -92,6 +93,7 @@ export function Columns({ reading, choose, busy, problem, ...ways }) {
           ${columns.map((it, at) => (it.heading || it.samples.length > 0) && row(it, at))}
         </tbody>
       </table>
+      ${!choices.columns.includes("team") && html`<p class="hint">${t.setup.noTeams}</p>`}
       ${!choices.columns.includes("camp") && html`<p class="hint">${t.setup.noCamps}</p>`}
       ${!reading.lines.some((it) => it.facts.is_lead) && html`<p class="hint">${t.setup.noLeads}</p>`}
       ${

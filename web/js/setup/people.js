@@ -5,25 +5,27 @@ import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { IconButton } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
+import { Doubts } from "./doubts.js";
 import { Field, Step, Tick, withFields } from "./parts.js";
 
 /** @typedef {import("./box.js").Line} Line */
 
 /** @param {import("./columns.js").SheetProps} props */
-export function People({ reading: { choices, lines, camps }, choose, busy, problem, ...ways }) {
+export function People({ reading, choose, busy, problem, ...ways }) {
+  const { choices, lines, camps, doubts } = reading;
   const [edited, setEdited] = useState();
   const taken = lines.filter((it) => !it.omission);
   const people = taken.filter((it) => !it.repeats);
   const wrong = taken.filter((it) => it.mistakes.length > 0);
   const right = taken.filter((it) => it.mistakes.length === 0);
-  const names = [...new Set(people.flatMap((it) => it.groups))].sort();
+  const open = doubts.filter((it) => it.answer === null).length;
+  const sizes = new Map();
+  for (const name of people.flatMap((it) => it.groups)) sizes.set(name, 1 + (sizes.get(name) ?? 0));
+  const names = [...sizes.keys()].sort();
   const leads = new Set(taken.filter((it) => it.facts.is_lead).map((it) => it.repeats ?? it.row));
 
   /** @param {string} name */
-  const group = (name) =>
-    html`<li class="count">
-      <bdi>${name}</bdi> <b>${people.filter((it) => it.groups.includes(name)).length}</b>
-    </li>`;
+  const group = (name) => html`<li class="count"><bdi>${name}</bdi> <b>${sizes.get(name)}</b></li>`;
   /** @param {Line} line */
   function row(line) {
     /** @param {import("./box.js").Facts | null} facts */
@@ -32,7 +34,7 @@ export function People({ reading: { choices, lines, camps }, choose, busy, probl
       choose({ corrections: { ...choices.corrections, [line.row]: facts } });
     }
     const first = line.repeats ?? line.row;
-    const hasOtherRows = taken.some((it) => it !== line && (it.repeats ?? it.row) === first);
+    const hasOtherRows = () => taken.some((it) => it !== line && (it.repeats ?? it.row) === first);
     const isInDoubt =
       line.repeats && line.mistakes.length > 0 && !choices.same_people.includes(line.row);
     const join = () => choose({ same_people: [...choices.same_people, line.row] });
@@ -40,7 +42,7 @@ export function People({ reading: { choices, lines, camps }, choose, busy, probl
       ? html`<${Correction}
           key=${line.row}
           line=${line}
-          hasOtherRows=${hasOtherRows}
+          hasOtherRows=${hasOtherRows()}
           onDone=${correct}
           onCancel=${() => setEdited(undefined)}
         />`
@@ -74,8 +76,8 @@ export function People({ reading: { choices, lines, camps }, choose, busy, probl
       title=${t.setup.people}
       number=${2}
       verb=${t.setup.next}
-      disabled=${busy || wrong.length > 0 || people.length === 0 || edited || Boolean(problem)}
-      problem=${problem ?? (wrong.length > 0 && t.setup.wrongRows(wrong.length))}
+      disabled=${busy || wrong.length + open > 0 || people.length === 0 || edited || Boolean(problem)}
+      problem=${problem ?? ((wrong.length > 0 && t.setup.wrongRows(wrong.length)) || (open > 0 && t.setup.openQuestions(open)))}
       ...${ways}
     >
       <p role="status"><b>${t.setup.summary(people.length, leads.size, names.length)}</b></p>
@@ -93,6 +95,7 @@ export function People({ reading: { choices, lines, camps }, choose, busy, probl
           />`
         }
       </div>
+      <${Doubts} reading=${reading} choose=${choose} />
       ${section(t.setup.toSettle, wrong)}
       ${section(
         t.setup.sameNames,
@@ -135,7 +138,7 @@ function Row({ line, onEdit, onJoin }) {
 }
 
 /** @param {{ line: Line, hasOtherRows: boolean, onDone: (facts: import("./box.js").Facts | null) => void, onCancel: () => void }} props */
-function Correction({ line: { row, facts }, hasOtherRows, onDone, onCancel }) {
+function Correction({ line: { row, facts, plain_name }, hasOtherRows, onDone, onCancel }) {
   const [isLead, setLead] = useState(facts.is_lead);
   const submit = withFields(({ name, teams, camp }) =>
     onDone({ name, teams, camp, is_lead: isLead }),
@@ -145,7 +148,7 @@ function Correction({ line: { row, facts }, hasOtherRows, onDone, onCancel }) {
     <td colspan="3">
       <form class="stack" onSubmit=${submit}>
         <div class="cards">
-          <${Field} label=${t.theirName} name="name" defaultValue=${facts.name} required />
+          <${Field} label=${t.theirName} name="name" defaultValue=${plain_name} required />
           <${Field} label=${t.setup.theirTeams} name="teams" defaultValue=${facts.teams} />
           <${Field} label=${t.setup.purposes.camp} name="camp" defaultValue=${facts.camp} />
           <${Tick} label=${t.setup.lead} isOn=${isLead} onChange=${setLead} />

@@ -1178,6 +1178,7 @@ export default {
       role: "Función",
     },
     needsNames: "Indica qué columna tiene los nombres.",
+    noTeams: "Ninguna columna se lee como Equipo. Si alguna tiene los equipos, elígelo para ella.",
     noCamps: "Ninguna columna se lee como Campamento, así que habrá un solo buzón.",
     noLeads:
       "Nadie está marcado como líder, así que solo los buzones estarán a cargo de los grupos.",
@@ -1195,6 +1196,23 @@ export default {
     withCommand: "Un grupo para los líderes",
     teamsByCamp: "Cada campamento tiene sus equipos",
     wrongRows: (n) => `Filas que hay que cambiar u omitir antes: ${n}`,
+    openQuestions: (n) => `Preguntas que hay que responder antes: ${n}`,
+    questions: "Preguntas",
+    doubts: {
+      as_above: (column) => `En ${column}, ¿una celda vacía significa lo mismo que la de arriba?`,
+      team_titles: (titles) =>
+        `¿Estos títulos indican el equipo de quienes están debajo? ${titles}`,
+      camp_titles: (titles) =>
+        `¿Estos títulos indican el campamento de quienes están debajo? ${titles}`,
+      several_groups: (cell) => `¿${cell} es más de un equipo o campamento?`,
+      one_group: (names) => `¿Son el mismo equipo o campamento? ${names}`,
+      one_name: (names) => `¿Son el mismo nombre? ${names}`,
+      one_person: (name) => `${name} figura en varios campamentos. ¿Es una sola persona?`,
+    },
+    answer: "Elegir",
+    yes: "Sí",
+    no: "No",
+    rows: (numbers) => `Filas: ${numbers}`,
     toSettle: "Por resolver",
     row: (n) => `Fila ${n}`,
     sameNames: "Nombres en varias filas",
@@ -1331,6 +1349,8 @@ export default {
       "No hay ningún grupo marcado. Sin grupos, no podrá hablar con nadie ni tendrá botón de SOS.",
     toEnrol: "Por inscribir",
     replaces: (name) => `Sustituye al equipo perdido de ${name}`,
+    looksLike: (typed, known) =>
+      `${typed} se parece a ${known}. Comprueba que es la misma persona.`,
     nameTaken:
       "Ya hay un equipo con este nombre. Si se ha perdido, avisa de ello y vuelve a elegir a esa persona. Para otra persona, elige otro nombre.",
     reportLost: "Dar ese equipo por perdido",

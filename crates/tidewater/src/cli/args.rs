@@ -443,6 +443,9 @@ pub struct ProvisionArgs {
     /// No new name is that of someone whom the roster no longer lists
     #[arg(long)]
     pub not_renamed: bool,
+    /// Groups whose names look alike, such as "Team I" and "Team L", are different groups
+    #[arg(long)]
+    pub as_spelled: bool,
     /// Whose node is the desk. It founds each new group that has only phones, and reads it until it
     /// leaves [default: the only officer]
     #[arg(long, value_name = "NAME")]

@@ -21,7 +21,7 @@ use utoipa::ToSchema;
 
 use super::{
     Gate, OpenDesk,
-    devices::{Namesake, namesakes},
+    devices::Namesake,
     poster,
     requests::Requests,
     seating::{open_groups, own_groups, seat},
@@ -29,13 +29,13 @@ use super::{
 use crate::{
     driver::unsleeping_now,
     interfaces::all_links,
-    kit::{self, RosterGroup},
+    kit::RosterGroup,
     phones::{
         CODE_LIFETIME,
         pairings::{digest, secret},
     },
     provision::lists::{Join, PhoneSeat},
-    roster::{Roster, key, some_of},
+    roster::{key, some_of},
 };
 
 const FILE: &str = "desk";
@@ -260,13 +260,6 @@ impl Gate {
         Ok(joins)
     }
 
-    /// A roster's list of phones. It has IDs only if this desk's own folder was made from that very roster.
-    pub(crate) fn list_of(&self, roster: &Roster) -> Vec<PhoneSeat> {
-        let ids = kit::load_ids(&self.folder, &self.identity, &roster.fingerprint());
-        let id_of = |name: &str| ids.iter().flatten().find(|it| it.name == name).map(|it| it.id);
-        PhoneSeat::of(&roster.people, id_of)
-    }
-
     /// Refuses a list on which everyone lacks an ID, unless a lost device has yet to be replaced.
     pub(crate) async fn check_list(&self, people: &[Recruit]) -> Result<(), Problem> {
         let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
@@ -302,11 +295,10 @@ impl Gate {
     ) -> Result<Offer, Problem> {
         self.open_desk_or_refuse()?;
         recruit.check_names()?;
-        let (enrolled, asked) = (self.enrolled()?, recruit.clone());
+        let (mut namesakes, asked) = (self.namesakes(recruit.name.clone()).await?, recruit.clone());
+        // It asks again if the desk has restarted before it could finish.
+        namesakes.retain(|it| Some(it.id) != applied);
         let plan = move |node: &Node, now| {
-            let mut namesakes = namesakes(node, now, &asked.name, &enrolled);
-            // It asks again if the desk has restarted before it could finish.
-            namesakes.retain(|it| Some(it.id) != applied);
             Ok(check(node, &asked, &namesakes).and_then(|()| place(node, now, &asked)))
         };
         let groups = self.camp.node.read(plan).await??;
@@ -439,9 +431,8 @@ fn check(node: &Node, recruit: &Recruit, namesakes: &[Namesake]) -> Result<(), P
     if recruit.replaces.is_some_and(|it| !is_lost(it)) {
         return Err(Error::NotLost.into());
     }
-    let name = &recruit.name;
     match namesakes.first().filter(|_| !recruit.again) {
-        Some(Namesake { id, is_revoked: false }) => Err(conflict(
+        Some(Namesake { id, name, is_revoked: false }) => Err(conflict(
             "name_taken",
             format!(
                 "the device {:.8} is called {name} already. If it is lost, report that first; \
@@ -449,7 +440,7 @@ fn check(node: &Node, recruit: &Recruit, namesakes: &[Namesake]) -> Result<(), P
                 id.to_string()
             ),
         )),
-        Some(Namesake { id, .. }) if recruit.replaces.is_none() => Err(conflict(
+        Some(Namesake { id, name, .. }) if recruit.replaces.is_none() => Err(conflict(
             "may_replace",
             format!(
                 "the device {:.8} of {name} is lost. As its replacement, this phone gets its groups and their history",

@@ -1,6 +1,6 @@
 //! Whose devices a desk knows of. Any desk may have enrolled them, so it goes by its groups as well as its own list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::Problem;
@@ -8,6 +8,7 @@ use tidewater_core::{
     Node, Now, PersonId,
     api::{Error, Member, SeatState},
 };
+use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::{
@@ -15,13 +16,19 @@ use super::{
     desk::{Enrolled, Recruit},
     seating::own_groups,
 };
-use crate::{kit::RosterGroup, roster::key};
+use crate::{
+    driver::CallError,
+    kit::RosterGroup,
+    roster::{key, look},
+};
 
 /// A device that has a recruit's name, and that no other has replaced.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Namesake {
     /// Its key.
     pub id: PersonId,
+    /// Its name, which may only look like the one that was asked for.
+    pub name: String,
     /// Whether the organisation has revoked it, so that a phone can replace it.
     pub is_revoked: bool,
 }
@@ -36,10 +43,24 @@ pub struct SharedName {
 }
 
 impl Gate {
-    /// The devices that have this name, those in use first.
+    /// The devices that have this name, or else one that looks like it. Those in use come first.
+    ///
+    /// Two names that the desk's roster lists are two people's, however alike they look.
     pub async fn namesakes(&self, name: String) -> Result<Vec<Namesake>, Problem> {
-        let enrolled = self.enrolled()?;
-        Ok(self.camp.node.read(move |node, now| Ok(namesakes(node, now, &name, &enrolled))).await?)
+        let (enrolled, listed) = (self.enrolled()?, self.roster()?);
+        let known = self.camp.node.read(move |node, now| Ok(named(node, now, enrolled))).await?;
+        let find = move || {
+            let listed = BTreeSet::from_iter(listed.iter().map(|it| key(&it.name)));
+            let (own, own_look) = (key(&name), look(&name));
+            let is_alike = |it: &(PersonId, String)| {
+                let other = key(&it.1);
+                let are_two = other != own && listed.contains(&own) && listed.contains(&other);
+                (!are_two && look(&it.1) == own_look).then_some((other == own, it.clone()))
+            };
+            Vec::from_iter(known.iter().filter_map(is_alike))
+        };
+        let alike = spawn_blocking(find).await.map_err(|_| CallError::Stopping)?;
+        Ok(self.camp.node.read(move |node, _| Ok(describe(node, alike))).await?)
     }
 
     /// The names that several members of the desk's groups have.
@@ -82,26 +103,37 @@ fn certified(node: &Node, now: Now) -> Vec<(Member, Vec<RosterGroup>)> {
     all.into_values().collect()
 }
 
-/// Outside an organisation nothing replaces a lost device, so that is left out.
-pub(super) fn namesakes(node: &Node, now: Now, name: &str, enrolled: &[Enrolled]) -> Vec<Namesake> {
-    let (colleagues, name, organisation) = (node.colleagues(), key(name), node.organisation());
+/// Each device that the desk knows of, with its name.
+fn named(node: &Node, now: Now, enrolled: Vec<Enrolled>) -> BTreeSet<(PersonId, String)> {
+    let organisation = node.organisation();
     // Nobody vouches any more for those whom a box has enrolled before it was shut out.
     let counts = |it: &Member| {
         it.verified.is_some() || organisation.is_some() && it.seat == SeatState::Standing
     };
     let members = own_groups(node, now).into_iter().flat_map(|it| it.members);
-    let members = Vec::from_iter(members.filter(|it| counts(it) && it.id != node.id()));
-    let lost = organisation.map(|it| it.lost).unwrap_or_default();
-    let known = colleagues.iter().map(|it| (it.id, &it.name));
-    let known = known.chain(members.iter().map(|it| (it.id, &it.name)));
-    let known = known.chain(enrolled.iter().map(|it| (it.id, &it.name)));
-    let known = known.chain(lost.iter().filter_map(|it| Some((it.person, it.name.as_ref()?))));
-    let describe = |(id, _)| match lost.iter().find(|it| it.person == id) {
-        Some(lost) => lost.replacements.is_empty().then_some(Namesake { id, is_revoked: true }),
-        None => (node.may_seat(id) != Err(Error::ReportedLost))
-            .then_some(Namesake { id, is_revoked: false }),
+    let members = members.filter(|it| counts(it) && it.id != node.id());
+    let lost = organisation.iter().flat_map(|it| &it.lost);
+    let known = node.colleagues().into_iter().map(|it| (it.id, it.name));
+    let known = known.chain(members.map(|it| (it.id, it.name)));
+    let known = known.chain(enrolled.into_iter().map(|it| (it.id, it.name)));
+    known.chain(lost.filter_map(|it| Some((it.person, it.name.clone()?)))).collect()
+}
+
+/// Takes those that have the very name, if any does. Outside an organisation nothing replaces a lost device, so that
+/// is left out.
+fn describe(node: &Node, alike: Vec<(bool, (PersonId, String))>) -> Vec<Namesake> {
+    let lost = node.organisation().map(|it| it.lost).unwrap_or_default();
+    let describe = |(is_same, (id, name))| {
+        let (counts, is_revoked) = match lost.iter().find(|it| it.person == id) {
+            Some(lost) => (lost.replacements.is_empty(), true),
+            None => (node.may_seat(id) != Err(Error::ReportedLost), false),
+        };
+        counts.then_some((is_same, Namesake { id, name, is_revoked }))
     };
-    let mut all = Vec::from_iter(known.filter(|it| key(it.1) == name).filter_map(describe));
+    let (same, others): (Vec<_>, Vec<_>) =
+        alike.into_iter().filter_map(describe).partition(|it| it.0);
+    let mut all =
+        Vec::from_iter(if same.is_empty() { others } else { same }.into_iter().map(|it| it.1));
     all.sort_by_key(|it| (it.is_revoked, it.id));
     all.dedup_by_key(|it| it.id);
     all

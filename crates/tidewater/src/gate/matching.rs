@@ -33,8 +33,22 @@ impl Words {
         (0.75 * found(self, row) + 0.25 * found(row, self)).max(whole)
     }
 
+    /// The places of the likeliest people: whoever has this very call sign, and then by their names or else their roles.
+    pub fn best_among(&self, names: &[Words], roles: &[Words], signs: &[Words]) -> Vec<usize> {
+        let owners = (0..signs.len()).filter(|&at| !self.0.is_empty() && signs[at].0 == self.0);
+        // What several have is a role.
+        let mut places =
+            Some(Vec::from_iter(owners)).filter(|it| it.len() == 1).unwrap_or_default();
+        let by_name = Some(self.best_of(names)).filter(|it| !it.is_empty());
+        let mut others = by_name.unwrap_or_else(|| self.best_of(roles));
+        others.retain(|it| !places.contains(it));
+        places.extend(others);
+        places.truncate(MOST_MATCHES);
+        places
+    }
+
     /// The places of the likeliest rows, the best first.
-    pub fn best_of(&self, rows: &[Words]) -> Vec<usize> {
+    fn best_of(&self, rows: &[Words]) -> Vec<usize> {
         let fits = rows.iter().map(|it| self.fit(it)).enumerate();
         let mut fits = Vec::from_iter(fits.filter(|it| it.1 >= LEAST));
         fits.sort_by(|a, b| b.1.total_cmp(&a.1));
@@ -99,6 +113,12 @@ mod tests {
             assert_eq!(matches(typed).first(), Some(&ROSTER[place]), "{typed}");
         }
         assert_eq!(matches("Ana Ruiz"), ROSTER[..2]);
+    }
+
+    #[test]
+    fn a_call_sign_finds_its_owner_before_a_name_that_looks_like_it() {
+        let (names, signs) = (["Inés Núñez", "Ana Ruiz"].map(Words::of), ["3", "1"].map(Words::of));
+        assert_eq!(Words::of("1").best_among(&names, &signs, &signs), [1, 0]);
     }
 
     #[test]

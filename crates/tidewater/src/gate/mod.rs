@@ -22,6 +22,7 @@ pub mod devices;
 mod guests;
 mod keys;
 mod line;
+mod lists;
 mod matching;
 mod names;
 pub mod poster;

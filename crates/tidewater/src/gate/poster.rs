@@ -133,9 +133,10 @@ impl Gate {
                 let names = Vec::from_iter(people.iter().map(|it| Words::of(&it.name)));
                 // A role may have the call sign by which someone goes.
                 let roles = Vec::from_iter(people.iter().map(|it| Words::of(&it.role)));
+                let sign = |it: &Recruit| Words::of(it.role.rsplit('·').next().unwrap_or_default());
+                let signs = Vec::from_iter(people.iter().map(sign));
                 let found = |it: &Words| {
-                    let by_name = Some(it.best_of(&names)).filter(|it| !it.is_empty());
-                    let places = by_name.unwrap_or_else(|| it.best_of(&roles));
+                    let places = it.best_among(&names, &roles, &signs);
                     places.into_iter().map(|at| people[at].clone()).collect()
                 };
                 Vec::from_iter(typed.iter().map(found))
@@ -206,7 +207,7 @@ impl Gate {
         Ok(Request { code, ticket, id, card, name, from, matches: None })
     }
 
-    fn roster(&self) -> Result<Vec<Recruit>, Refusal> {
+    pub(super) fn roster(&self) -> Result<Vec<Recruit>, Refusal> {
         Ok(sealed::load(&self.path(ROSTER), &self.identity, ROSTER)?.unwrap_or_default())
     }
 }

@@ -11,8 +11,7 @@ use tidewater_core::identity::Card;
 use super::register::{Entry, Register};
 use crate::{
     kit::RosterGroup,
-    names::likeness,
-    roster::{Person, Roster, key, some_of},
+    roster::{Person, Roster, key, look, lookalikes, some_of},
 };
 
 /// What only the user can know. A plan that lacks an answer asks for it by a refusal.
@@ -22,6 +21,8 @@ pub struct Answers {
     pub is_preview: bool,
     /// No new name is that of someone whom the roster no longer lists.
     pub is_nobody_renamed: bool,
+    /// Groups whose names only look alike are different groups.
+    pub is_as_spelled: bool,
     /// The name of the person whose node founds the groups that have only phones.
     pub desk: Option<String>,
     /// Groups that are there already, whatever the register says.
@@ -95,15 +96,16 @@ impl Plan {
         let earlier = register.people.iter().flat_map(Entry::groups);
         let earlier = earlier.chain(register.groups.iter().map(|it| &*it.name));
         let earlier = earlier.chain(answers.group_ids.iter().map(|it| &*it.name));
+        let alike = new_lookalikes(earlier.clone(), people.iter().chain(&phones));
         let earlier = BTreeSet::from_iter(earlier.map(key));
 
         // The earlier kits' rows for these groups have no ID, so their people may never have been added.
         let unknown = answers.group_ids.iter().filter(|it| register.id_of(&it.name).is_none());
         let newly_known = BTreeSet::from_iter(unknown.map(|it| key(&it.name)));
 
-        let group_ids = answers.group_ids.clone();
+        let (group_ids, mut marks) = (answers.group_ids.clone(), BTreeSet::new());
         let mut plan = Plan { phones, group_ids, fingerprint, notes, ..Plan::default() };
-        let mut marks = BTreeSet::new();
+        plan.ask_about_spellings(&alike, answers)?;
         for person in people {
             marks.extend(person.admin_of.iter().map(|it| (it.clone(), key(&person.name))));
             let Some(places) = places.get(&key(&person.name)) else {
@@ -263,8 +265,14 @@ impl Plan {
         }
     }
 
-    /// Says who is left to the desk, and which of the groups that gain someone have no ID.
+    /// Says whose names look alike, who is left to the desk, and which of the groups that gain someone have no ID.
     fn note_the_rest(&mut self, register: &Register, earlier: &BTreeSet<String>) {
+        let new = self.newcomers.iter().chain(&self.phones).map(|it| &it.name);
+        for names in lookalikes(self.known.iter().chain(new).map(String::as_str)) {
+            let names = some_of(names);
+            self.notes
+                .push(format!("Names that look alike, and count as different people: {names}."));
+        }
         let phones = some_of(self.phones.iter().map(|it| &it.name));
         if !phones.is_empty() {
             self.notes
@@ -301,6 +309,15 @@ impl Plan {
         Ok(())
     }
 
+    fn ask_about_spellings(&mut self, alike: &str, answers: &Answers) -> Result<()> {
+        if alike.is_empty() || answers.is_as_spelled {
+            return Ok(());
+        }
+        self.ask(answers, format!(
+            "these groups' names look alike: {alike}. For one group, spell it in one way. If they differ, give --as-spelled"
+        ))
+    }
+
     fn ask(&mut self, answers: &Answers, question: String) -> Result<()> {
         ensure!(answers.is_preview, "nothing was made, since {question}");
         self.notes.push(format!("To be settled first: {question}."));
@@ -316,10 +333,9 @@ impl Plan {
         // A roster with none of the earlier people is a list of newcomers, and leaves nobody out.
         let traces =
             Vec::from_iter(absent.clone().filter(|_| !self.known.is_empty()).map(Trace::of));
-        let absent = HashMap::<_, _>::from_iter(absent.map(|it| (likeness(&it.name), &it.name)));
+        let absent = HashMap::<_, _>::from_iter(absent.map(|it| (look(&it.name), &it.name)));
         let alike = self.newcomers.iter().filter_map(|Person { name, .. }| {
-            let likeness = Some(likeness(name)).filter(|it| !it.is_empty())?;
-            Some(format!("{name:?} looks like {:?}", absent.get(&likeness)?))
+            Some(format!("{name:?} looks like {:?}", absent.get(&look(name))?))
         });
         let alike = some_of(alike);
         ensure!(
@@ -406,6 +422,17 @@ impl Trace<'_> {
         is_part && !words.is_disjoint(&self.words)
             || address.is_some_and(|it| self.addresses.contains(&it))
     }
+}
+
+/// The names of groups that look alike, unless `earlier` kits have already told them apart.
+fn new_lookalikes<'a>(
+    earlier: impl Iterator<Item = &'a str> + Clone,
+    people: impl Iterator<Item = &'a Person>,
+) -> String {
+    let listed = people.flat_map(|it| &it.groups).map(String::as_str);
+    let (sets, earlier) = (lookalikes(earlier.clone().chain(listed)), BTreeSet::from_iter(earlier));
+    let new = sets.iter().filter(|set| set.iter().any(|it| !earlier.contains(it)));
+    some_of(new.map(|set| format!("\"{}\"", set.join("\" and \""))))
 }
 
 fn words(name: &str) -> BTreeSet<String> {

@@ -85,7 +85,7 @@ impl Undo {
 }
 
 impl Entry {
-    pub fn groups(&self) -> impl Iterator<Item = &str> {
+    pub fn groups(&self) -> impl Iterator<Item = &str> + Clone {
         self.groups.split(';').filter(|it| !it.is_empty())
     }
 }

@@ -47,6 +47,31 @@ const FILLERS: &[&str] = &[
 ];
 /// What they draw for it, or for a tick, beside plain punctuation.
 const MARKS: &str = "‐‑‒–—―−…·•●○×✓✔✗✘☐☑☒✅❌√\u{fe0f} ";
+/// Those of the fillers that are also people's names.
+const NAMES_TOO: [&str; 2] = ["na", "nil"];
+/// What begins the name of a post that nobody has yet.
+const VACANCIES: [&str; 8] =
+    ["vacant", "vacancy", "vacante", "unfilled", "unassigned", "tbd", "tbc", "tba"];
+/// What they draw for the cell above, perhaps between dashes,
+const DITTO_MARKS: [&str; 14] =
+    ["〃", "\"", "\"\"", "''", "’’", "”", "“", "„", "″", "»", "//", "↑", "^", "^^"];
+/// and what they write for it.
+const DITTOS: [&str; 14] = [
+    "ditto",
+    "dito",
+    "do.",
+    "idem",
+    "ídem",
+    "same",
+    "as above",
+    "see above",
+    "same as above",
+    "igual",
+    "lo mismo",
+    "то же",
+    "те саме",
+    "同上",
+];
 /// What they call a row of sums.
 const SUMS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "totales"];
 
@@ -63,6 +88,9 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
     }
     for group in &groups {
         check_name(group)?;
+        if is_ditto(group) {
+            return Err(unclear_ditto(group));
+        }
         if is_filler(group) && (*group != "1" || may_name_a_group) {
             return Err(format!(
                 "{group:?} looks like a tick or a filler, and all who have it would share a group; write a group's name, or nothing"
@@ -84,10 +112,38 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
 
 /// Whether a cell names nothing: it is empty, a yes or a no, a mark, or a word such as "none".
 pub fn is_filler(cell: &str) -> bool {
-    let word = key(cell);
-    read_yes(cell, "").is_ok()
-        || cell.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c))
-        || FILLERS.contains(&word.trim_matches(['(', ')', '[', ']', '<', '>', '-', '?', '*', ' ']))
+    read_yes(cell, "").is_ok() || is_mark(cell) || FILLERS.contains(&&*bare(cell))
+}
+
+/// Whether a cell that should have a name has a mark, or a word such as "vacant".
+pub fn is_nobody(name: &str) -> bool {
+    let word = bare(name);
+    is_mark(name)
+        || FILLERS.contains(&&*word) && !NAMES_TOO.contains(&&*word)
+        || word.split(|c: char| !c.is_alphabetic()).next().is_some_and(|it| VACANCIES.contains(&it))
+}
+
+fn is_mark(cell: &str) -> bool {
+    cell.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c))
+}
+
+/// Its key, without what people put around a remark.
+fn bare(cell: &str) -> String {
+    key(cell).trim_matches(['(', ')', '[', ']', '<', '>', '-', '?', '*', ' ']).to_owned()
+}
+
+pub fn is_ditto_mark(cell: &str) -> bool {
+    DITTO_MARKS.contains(&cell.trim_matches(['-', '–', '—', ' ']))
+}
+
+/// Whether it stands for the cell above, drawn or written.
+pub fn is_ditto(cell: &str) -> bool {
+    let word = bare(cell);
+    is_ditto_mark(cell) || [&word, word.trim_end_matches('.')].iter().any(|it| DITTOS.contains(it))
+}
+
+fn unclear_ditto(cell: &str) -> String {
+    format!("{cell:?} stands for the cell above, and it is not clear which that is; write it out")
 }
 
 /// Whether it is a yes, written or drawn.
@@ -114,6 +170,14 @@ pub fn read_admin<'a>(cell: &'a str, groups: &[&'a str]) -> Result<Vec<&'a str>,
 pub fn check_person(name: &str) -> Result<(), String> {
     if is_sum(name) {
         return Err(format!("{name:?} looks like a sum, and not a person; take the row out"));
+    }
+    if let Some(mark) = name.split(' ').find(|it| is_ditto_mark(it)) {
+        return Err(unclear_ditto(mark));
+    }
+    if !name.is_empty() && is_nobody(name) {
+        return Err(format!(
+            "{name:?} looks like a post that nobody has yet; write a name, or take the row out"
+        ));
     }
     check_name(name)
 }

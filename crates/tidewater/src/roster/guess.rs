@@ -35,11 +35,28 @@ pub enum Purpose {
 /// What is known of a person, and must not become a group that shows it to others.
 const PRIVATE: &str = "emergency emergencia kin contact phone mobile tel telefono movil email mail correo \
     телефон blood sanguineo sangre age edad gender genero sex sexo diet dietary dieta allergy allergies \
-    alergia religion nationality nacionalidad notes notas";
+    alergia religion nationality nacionalidad notes notas home address domicilio condition medication \
+    disability discapacidad diagnosis vaccination";
 
-const LEADS: &str = "lead leads leader tl admin officer chief head captain supervisor coordinator \
-    commander in-charge lider jefe jefa responsable coordinador capitan a-cargo chef старшии командир \
-    керівник руководитель";
+/// What says that someone leads,
+const LEADS: &str = "lead leads leader tl supervisor coordinator commander in-charge lider jefe jefa \
+    responsable coordinador a-cargo head-of chief-of старшии командир керівник руководитель";
+/// what says so only beside a word for a team or a camp,
+const RANKS: &str = "admin officer chief head captain capitan chef";
+/// and what says that they don't.
+const NOT_LEADS: &str = "no not non former ex assistant asst deputy vice trainee aide ayudante \
+    asistente auxiliar adjunto adjunta suplente";
+/// What may follow one of [`LEADS`], as "cook" may not.
+const AFTER_LEADS: &str = "of for de del d charge cargo";
+
+const TEAMS: &str = "team teams unit squad crew section assignment assigned equipo equipe brigada \
+    cuadrilla unidad команда فريق الفريق";
+/// These head teams only by themselves: there are also risk groups and ethnic groups.
+const GROUPS: &str = "group grupo группа група";
+const CAMPS: &str = "camp camps site base based location station campamento sede ubicacion лагерь табір مخيم المخيم";
+/// What else a heading may have, and still name no one team or camp.
+const PLAIN: &str =
+    "name names no nr number id s at to of de del d work working trabajo nombre numero";
 
 /// What heads a column that numbers the rows, as does a mere "#".
 const COUNTERS: &str = "no n nr nro num number numero row line fila s sl";
@@ -49,15 +66,8 @@ const HEADINGS: [(Option<Purpose>, &str); 8] = [
     (None, PRIVATE),
     (Some(Purpose::CallSign), "call callsign indicativo indicatif radio позывнои позивнии"),
     (Some(Purpose::Lead), LEADS),
-    (
-        Some(Purpose::Team),
-        "team teams group unit squad crew section assignment equipo equipe grupo brigada cuadrilla \
-         unidad команда группа група فريق الفريق",
-    ),
-    (
-        Some(Purpose::Camp),
-        "camp camps site base based location station campamento sede ubicacion лагерь табір مخيم المخيم",
-    ),
+    (Some(Purpose::Team), TEAMS),
+    (Some(Purpose::Camp), CAMPS),
     (Some(Purpose::LastName), "last lastname surname family apellido nom фамилия прізвище"),
     (Some(Purpose::Role), "role position function job duty cargo puesto rol funcion роль посада"),
     (
@@ -88,7 +98,27 @@ fn has_one_of(words: &[String], list: &str) -> bool {
 /// None for a heading that says nothing, and `Some(None)` for one that says not to read its column.
 fn heading(cell: &str) -> Option<Option<Purpose>> {
     let words = Some(words(cell)).filter(|it| it.len() <= MOST_HEADING_WORDS)?;
-    HEADINGS.iter().find(|it| has_one_of(&words, it.1)).map(|it| it.0)
+    let said = HEADINGS.iter().find(|it| has_one_of(&words, it.1)).map(|it| it.0);
+    let is_only = |list| has_one_of(&words, list) && has_only(&words, &[list]);
+    match said {
+        Some(None | Some(Purpose::CallSign | Purpose::Lead)) => said,
+        _ if is_only(RANKS) && (words != ["chef"]) => Some(Some(Purpose::Lead)),
+        _ if is_only(GROUPS) => Some(Some(Purpose::Team)),
+        _ if has_one_of(&words, GROUPS) && said == Some(Some(Purpose::Name)) => None,
+        _ => said,
+    }
+}
+
+/// Whether each word is in one of these lists, or is one that any heading of a team or a camp may have.
+fn has_only(words: &[String], lists: &[&str]) -> bool {
+    let is_known =
+        |word| lists.iter().chain(&[TEAMS, GROUPS, CAMPS, PLAIN]).any(|it| has_one_of(word, it));
+    words.chunks(1).all(is_known)
+}
+
+/// Whether a heading may itself be a group's name, as "Boat team" may and "Camp" may not.
+pub fn may_name_a_group(heading: &str) -> bool {
+    !has_only(&words(heading), &[])
 }
 
 /// How much a row looks like the headings. A person's row may name a team and a camp too, but has no "Name".
@@ -115,10 +145,33 @@ pub fn table(tables: &[Table]) -> usize {
 
 /// The number of the row that has the headings.
 pub fn heading_row(table: &Table) -> usize {
-    likeliest_headings(table).map_or(0, |it| it.number)
+    let Some(upper) = likeliest_headings(table) else { return 0 };
+    // "First" and "Last" may stand below "Name".
+    let goes_on = |row: &&Row| {
+        let said = BTreeSet::from_iter(row.texts().into_iter().map(heading));
+        let has = |purpose| said.contains(&Some(Some(purpose)));
+        has(Purpose::Name) && has(Purpose::LastName) && !said.contains(&None)
+    };
+    let lower = table.rows.iter().find(|it| it.number == upper.number + 1).filter(goes_on);
+    lower.unwrap_or(upper).number
 }
 
-/// What each of `width` columns is for: by its heading, and failing that by what is in it.
+/// The row of headings that has this number. A heading that was merged down from the row above may be saved only there.
+pub fn headings(table: &Table, number: usize) -> Row {
+    let row = |number| table.rows.iter().find(|it| it.number == number);
+    let mut lower = row(number).cloned().unwrap_or_default();
+    let upper = number.checked_sub(1).and_then(row).filter(|it| it.texts().len() > 1);
+    for (at, text) in upper.iter().flat_map(|it| it.cells.iter().enumerate()) {
+        if lower.cell(at).is_empty() && heading(text).is_some() {
+            lower.cells.resize(lower.cells.len().max(at + 1), String::new());
+            lower.cells[at].clone_from(text);
+        }
+    }
+    lower
+}
+
+/// What each of `width` columns is for. Only names are also known by what is in them: any column that sorts people
+/// looks like one of teams, and a group shows its members who else is in it.
 pub fn purposes(headings: &Row, rows: &[Row], width: usize) -> Vec<Option<Purpose>> {
     let (mut purposes, mut unknown) = (Vec::new(), Vec::new());
     for at in 0..width {
@@ -138,12 +191,17 @@ pub fn purposes(headings: &Row, rows: &[Row], width: usize) -> Vec<Option<Purpos
         && let Some(&at) = unknown.iter().find(|&&at| 2 * variety(at) > rows.len())
     {
         purposes[at] = Some(Purpose::Name);
-        unknown.retain(|&it| it != at);
     }
-    if !purposes.contains(&Some(Purpose::Team))
-        && let Some(&at) = unknown.iter().find(|&&at| (2..=rows.len() / 2).contains(&variety(at)))
+    // "Name" may be merged over the first and the last.
+    if !purposes.contains(&Some(Purpose::LastName))
+        && let Some(first) = purposes.iter().position(|&it| it == Some(Purpose::Name))
+        && purposes.get(first + 1) == Some(&None)
+        && !headings.cell(first).is_empty()
+        && ["", headings.cell(first)].contains(&headings.cell(first + 1))
+        && 2 * rows.iter().filter(|it| it.cell(first).contains(' ')).count() < rows.len()
+        && 2 * variety(first + 1) > variety(first)
     {
-        purposes[at] = Some(Purpose::Team);
+        purposes[first + 1] = Some(Purpose::LastName);
     }
     purposes
 }
@@ -160,8 +218,25 @@ pub fn counts_rows(heading: &str, column: usize, rows: &[Row]) -> bool {
     says_so && has_first && rows.iter().all(|it| is_count(it.cell(column)))
 }
 
-/// Whether a cell of a column of leads, or of roles, says that its person leads.
+/// Whether a role says that its person leads a group. A lead can remove people, so one in doubt does not.
+pub fn is_leading_role(cell: &str) -> bool {
+    let leads = |role: &str| {
+        let words = words(role);
+        let ends_well = |at: usize| {
+            let rest = &words[at + 1..];
+            has_only(rest, &[]) || has_one_of(&rest[..1], AFTER_LEADS)
+        };
+        let last = (0..words.len()).rfind(|&at| has_one_of(&words[at..], LEADS));
+        let has_rank = has_one_of(&words, RANKS)
+            && [TEAMS, GROUPS, CAMPS].iter().any(|it| has_one_of(&words, it))
+            && has_only(&words, &[RANKS])
+            && (!has_one_of(&words, "chef admin officer") || has_one_of(&words, "d de"));
+        (last.is_some_and(ends_well) || has_rank) && !has_one_of(&words, NOT_LEADS)
+    };
+    cell.split([',', ';', '/', '(', '&']).any(leads) && !has_one_of(&words(cell), "former ex")
+}
+
+/// Whether a cell of a column of leads says that its person is one.
 pub fn is_lead(cell: &str) -> bool {
-    let words = words(cell);
-    is_tick(cell) || has_one_of(&words, LEADS) && !has_one_of(&words, "no not non former ex")
+    is_tick(cell) || is_leading_role(cell)
 }

@@ -1,6 +1,6 @@
 //! Finds a roster's headings, below whatever titles it has, and what each column is for.
 
-use super::sheet::Row;
+use super::sheet::{Row, letters};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -159,11 +159,9 @@ impl Headings {
 
     /// A column as the user would look for it.
     pub fn describe(&self, column: usize) -> String {
-        let letter = |at: usize| char::from(b'A' + (at % 26) as u8);
-        let letters = String::from_iter((column / 26).checked_sub(1).map(letter));
         match self.texts.get(column).filter(|it| !it.is_empty()) {
-            Some(text) => format!("{letters}{} ({text})", letter(column)),
-            None => format!("{letters}{}", letter(column)),
+            Some(text) => format!("{} ({text})", letters(column)),
+            None => letters(column),
         }
     }
 }

@@ -1,8 +1,10 @@
-//! What a workbook hides, merges or strikes out. The library for its cells does not tell.
+//! What a workbook hides, merges or strikes out, and how it shows numbers. The library for its cells does not tell.
+
+mod xls;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{BufReader, Cursor, Read},
+    io::{BufReader, Cursor},
     ops::Range,
 };
 
@@ -10,6 +12,8 @@ use anyhow::{Context, Result};
 use calamine::Dimensions;
 use quick_xml::{Reader, events::Event};
 use zip::ZipArchive;
+
+use super::sheet::MOST_COLUMNS;
 
 /// That of one sheet. Rows and columns count from 0.
 #[derive(Default)]
@@ -23,9 +27,37 @@ pub struct Looks {
     struck_areas: Vec<(Range<u32>, Range<u32>)>,
     /// Only for .ods, since the library has the others'.
     pub merged: Vec<Dimensions>,
+    /// How each number is shown, by row and column. The library has that for .xlsx.
+    pub numbers: BTreeMap<(u32, u32), Shown>,
+    /// The lowest cell that has a value, and the one that is furthest right. Not for .xlsx, which is read cell by cell.
+    extremes: [(u32, u32); 2],
+}
+
+pub enum Shown {
+    /// A code such as 000.
+    Format(String),
+    Text(String),
 }
 
 impl Looks {
+    /// How many cells the rectangle has that holds all of its values.
+    pub fn spread(&self) -> u64 {
+        let [lowest, rightmost] = self.extremes;
+        (u64::from(lowest.0) + 1).saturating_mul(u64::from(rightmost.1) + 1).min(u32::MAX.into())
+    }
+
+    /// The cell that does most to make it so large.
+    pub fn farthest(&self) -> (u32, u32) {
+        let [lowest, rightmost] = self.extremes;
+        if rightmost.1 as usize >= MOST_COLUMNS { rightmost } else { lowest }
+    }
+
+    fn has_value_at(&mut self, cell: (u32, u32)) {
+        let [lowest, rightmost] = &mut self.extremes;
+        *lowest = cell.max(*lowest);
+        *rightmost = if cell.1 > rightmost.1 { cell } else { *rightmost };
+    }
+
     /// Whether a cell has words that are struck out, or that may be. No condition is worked out.
     pub fn is_struck(&self, row: u32, column: u32) -> bool {
         self.struck.contains(&(row, column))
@@ -42,7 +74,7 @@ type Attribute<'a> = &'a dyn Fn(&str) -> String;
 /// That of each sheet, in the workbook's order. It fails for .xlsb.
 pub fn of(bytes: &[u8]) -> Result<Vec<Looks>> {
     match ZipArchive::new(Cursor::new(bytes)) {
-        _ if !bytes.starts_with(b"PK") => of_xls(bytes),
+        _ if !bytes.starts_with(b"PK") => xls::of(bytes),
         Ok(mut zip) if index_of(&zip, "xl/workbook.xml").is_some() => of_xlsx(&mut zip),
         zip => of_ods(&mut zip?),
     }
@@ -169,6 +201,7 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
     let (mut style, mut struck) = (String::new(), BTreeSet::new());
     // A cell with no style of its own has that of its row, or else of its column.
     let (mut row_style, mut struck_columns) = (String::new(), Vec::<Range<u32>>::new());
+    let mut is_number = false;
     let mut take = |tag: &str, get: Attribute| {
         let count = |name| get(name).parse::<u32>().unwrap_or(1).max(1);
         let is_hidden = || matches!(&*get("visibility"), "collapse" | "filter");
@@ -185,6 +218,9 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
             }
             ("text-properties", _) if !matches!(&*get("text-line-through-style"), "" | "none") => {
                 struck.extend((!style.is_empty()).then(|| style.clone()));
+            }
+            (TEXT, Some(looks)) if std::mem::take(&mut is_number) => {
+                looks.numbers.insert((rows.start, columns.start), Shown::Text(get(TEXT)));
             }
             ("table", _) => {
                 sheets.push(Looks::default());
@@ -204,7 +240,11 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
             }
             ("table-cell" | "covered-table-cell", Some(looks)) => {
                 columns = span(columns.end, count("number-columns-repeated"));
-                let start = (rows.start, columns.start);
+                let (start, kind) = ((rows.start, columns.start), get("value-type"));
+                is_number = kind == "float";
+                if !kind.is_empty() || !get("formula").is_empty() {
+                    looks.has_value_at((rows.end.saturating_sub(1), columns.end - 1));
+                }
                 let last = |first: u32, name| first.saturating_add(count(name) - 1);
                 let end =
                     (last(start.0, "number-rows-spanned"), last(start.1, "number-columns-spanned"));
@@ -224,127 +264,9 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
             _ => {}
         }
     };
-    if index_of(zip, "styles.xml").is_some() {
-        visit(zip, "styles.xml", &mut take)?;
-    }
+    index_of(zip, "styles.xml").map(|_| visit(zip, "styles.xml", &mut take)).transpose()?;
     visit(zip, "content.xml", take)?;
     Ok(sheets)
-}
-
-/// An .xls is a stream of records, in which each sheet has a stretch of its own. See MS-XLS, 2.4.
-fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
-    const FONT: u32 = 0x31;
-    const MORE: u32 = 0x3c;
-    const COLUMNS: u32 = 0x7d;
-    const SHEET: u32 = 0x85;
-    const STYLE: u32 = 0xe0;
-    const TEXTS: u32 = 0xfc;
-    const SHARED_TEXT: u32 = 0xfd;
-    const NUMBERS: u32 = 0xbd;
-    /// A formula, two kinds of number, a text and a truth value.
-    const CELLS: [u32; 5] = [0x6, 0x203, 0x27e, 0x204, 0x205];
-    const ROW: u32 = 0x208;
-    /// The cells of a conditional format, and then each of its rules.
-    const AREAS: u32 = 0x1b0;
-    const RULE: u32 = 0x1b1;
-    let mut areas = Vec::new();
-    let mut stream = Vec::new();
-    cfb::CompoundFile::open(Cursor::new(bytes))?
-        .open_stream("Workbook")?
-        .read_to_end(&mut stream)?;
-    let word =
-        |at: usize| stream.get(at..at + 2).map_or(0, |it| u32::from(it[0]) | u32::from(it[1]) << 8);
-    let (mut sheets, mut fonts, mut styles, mut texts) =
-        (Vec::<(usize, Looks)>::new(), Vec::new(), Vec::new(), Vec::new());
-    let next = |&at: &usize| Some(at + 4 + word(at + 2) as usize).filter(|&it| it < stream.len());
-    for at in std::iter::successors(Some(0), next) {
-        let field = |place: usize| word(at + 4 + 2 * place);
-        let looks =
-            sheets.iter_mut().filter(|it| it.0 <= at).max_by_key(|it| it.0).map(|it| &mut it.1);
-        let is_in = |list: &[bool], at: u32| list.get(at as usize) == Some(&true);
-        match (word(at), looks) {
-            (TEXTS, _) => {
-                let records = std::iter::successors(Some(at), next)
-                    .take_while(|&it| it == at || word(it) == MORE);
-                let body = |at: usize| stream.get(at + 4..at + 4 + word(at + 2) as usize);
-                texts = struck_texts(records.filter_map(body), &fonts);
-            }
-            (NUMBERS, Some(looks)) => {
-                let all = 0..word(at + 2).saturating_sub(6) / 6;
-                let struck = all.filter(|&it| is_in(&styles, field(2 + 3 * it as usize)));
-                looks.struck.extend(struck.map(|it| (field(0), field(1) + it)));
-            }
-            (AREAS, _) => {
-                let area = |at| (field(at)..field(at + 1) + 1, field(at + 2)..field(at + 3) + 1);
-                let count = field(6).min(word(at + 2) / 8) as usize;
-                areas = Vec::from_iter((0..count).map(|it| area(7 + 4 * it)));
-            }
-            (RULE, Some(looks)) if is_striking_rule(|it| word(at + 4 + it)) => {
-                looks.struck_areas.append(&mut areas)
-            }
-            (SHEET, _) => sheets.push(((field(0) | field(1) << 16) as usize, Looks::default())),
-            // No font has the number 4.
-            (FONT, _) => {
-                fonts.resize(fonts.len() + 1 + usize::from(fonts.len() == 4), field(1) & 8 != 0)
-            }
-            (STYLE, _) => styles.push(fonts.get(field(0) as usize) == Some(&true)),
-            (ROW, Some(looks)) if field(6) & 0x20 != 0 => looks.hidden_rows.push(span(field(0), 1)),
-            (COLUMNS, Some(looks)) if field(4) & 1 != 0 => {
-                looks.hidden_columns.push(field(0)..field(1) + 1)
-            }
-            (kind, Some(looks))
-                if (kind == SHARED_TEXT || CELLS.contains(&kind)) && is_in(&styles, field(2))
-                    || kind == SHARED_TEXT && is_in(&texts, field(3) | field(4) << 16) =>
-            {
-                looks.struck.insert((field(0), field(1)));
-            }
-            _ => {}
-        }
-    }
-    Ok(sheets.into_iter().map(|it| it.1).collect())
-}
-
-/// Whether the rule that has these words, by their offsets, strikes out. See DXFN and DXFFntD in MS-XLS, 2.5.
-fn is_striking_rule(word: impl Fn(usize) -> u32) -> bool {
-    // Its font, if it has one, follows its format of numbers.
-    let font = match (word(8) & 0x200, word(10) & 1) {
-        (0, _) => 12,
-        (_, 0) => 14,
-        _ => 12 + word(12) as usize,
-    };
-    let [is_on, is_left] = [68, 88].map(|it| word(font + it) & 0x80 != 0);
-    word(8) & 0x400 != 0 && is_on && !is_left
-}
-
-/// For each shared text of an .xls, whether any of it is in a font that strikes out. The list runs through these records.
-fn struck_texts<'a>(records: impl Iterator<Item = &'a [u8]>, fonts: &[bool]) -> Vec<bool> {
-    /// Each byte comes with its place in its record.
-    fn number<'a>(
-        bytes: &mut impl Iterator<Item = (usize, &'a u8)>,
-        length: usize,
-    ) -> Option<usize> {
-        (0..length).try_fold(0, |sum, at| Some(sum | usize::from(*bytes.next()?.1) << (8 * at)))
-    }
-    let bytes = &mut records.flat_map(|it| it.iter().enumerate()).skip(8).peekable();
-    let next = || {
-        let (characters, mut flags) = (number(bytes, 2)?, number(bytes, 1)?);
-        let runs = number(bytes, if flags & 8 == 0 { 0 } else { 2 })?;
-        let phonetic = number(bytes, flags & 4)?;
-        for _ in 0..characters {
-            // A text that goes on in another record says anew how wide its characters are.
-            if bytes.peek()?.0 == 0 {
-                flags = number(bytes, 1)?;
-            }
-            number(bytes, 1 + (flags & 1))?;
-        }
-        let mut is_struck = false;
-        for _ in 0..runs {
-            is_struck |= fonts.get(number(bytes, 4)? >> 16) == Some(&true);
-        }
-        bytes.take(phonetic).for_each(drop);
-        Some(is_struck)
-    };
-    std::iter::from_fn(next).collect()
 }
 
 /// Gives each element of a part, and its attributes, by their names without a prefix.

@@ -3,12 +3,15 @@
 //! [`sheet`] reads the cells, and [`headings`] says what each column is for. Where the headings are a team's own,
 //! [`guess`] and the user say that, and [`untidy`] rewrites the rows to fit.
 
+mod above;
 mod cells;
 mod guess;
 mod headings;
 mod looks;
+mod names;
 pub mod sheet;
 pub mod untidy;
+mod workbook;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -19,11 +22,11 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use cells::{check_name, check_person, read_address, read_admin, read_groups, read_yes};
 use headings::{Headings, Kind};
+pub use names::{key, look, lookalikes};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use sheet::{Row, Table};
 use tidewater_core::api::MAX_MEMBERS;
-use unicode_normalization::UnicodeNormalization;
 
 /// How many a sentence names.
 const MOST_NAMED: usize = 12;
@@ -55,14 +58,6 @@ pub struct Roster {
     pub notes: Vec<String>,
 }
 
-/// The same for names that differ only in capitals, in spaces, or in characters that can't be seen.
-pub fn key(name: &str) -> String {
-    let is_seen =
-        |c: &char| !matches!(c, '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}');
-    let plain = String::from_iter(name.nfkc().filter(is_seen)).to_lowercase();
-    Vec::from_iter(plain.split_whitespace()).join(" ")
-}
-
 impl Roster {
     /// Reads the one table that has the headings, or the sheet of that name.
     pub fn read(tables: &[Table], sheet: Option<&str>) -> Result<Roster> {
@@ -74,20 +69,33 @@ impl Roster {
                 table.rows[headings.end - 1].number
             );
         }
+        let (above, rows) = table.whole_rows()?.split_at(headings.end);
+        let mut rows = rows.to_vec();
+        above::write_out_dittos(&mut rows, &headings.texts, |at| {
+            headings.column(Kind::Name) == Some(at)
+        });
         let mut reader = Reader::new(&headings);
-        let (above, rows) = table.rows.split_at(headings.end);
         above.iter().filter(|it| it.has_swallowed).for_each(|it| reader.mistake(it, SWALLOWED));
         rows.iter().for_each(|row| reader.take(row));
         reader.check_commas();
+        reader.check_blanks();
         reader.finish()
     }
 
     /// The same for two files only if they list the same people, with the same groups.
     pub fn fingerprint(&self) -> String {
-        let rows = BTreeSet::from_iter(self.people.iter().map(|it| (&it.name, &it.groups)));
-        let text = serde_json::to_vec(&rows).expect("it is only text");
-        data_encoding::HEXLOWER.encode(&Sha256::digest(text))
+        digest(self.people.iter().map(|it| (&it.name, &it.groups)))
     }
+
+    /// The same only if their roles and their offices as admins are the same too.
+    pub fn whole_fingerprint(&self) -> String {
+        digest(self.people.iter().map(|it| (&it.name, &it.groups, &it.role, &it.admin_of)))
+    }
+}
+
+fn digest(rows: impl Iterator<Item = impl Ord + Serialize>) -> String {
+    let text = serde_json::to_vec(&BTreeSet::from_iter(rows)).expect("it is only text");
+    data_encoding::HEXLOWER.encode(&Sha256::digest(text))
 }
 
 fn choose<'a>(tables: &'a [Table], sheet: Option<&str>) -> Result<(&'a Table, Headings)> {
@@ -267,6 +275,23 @@ impl<'a> Reader<'a> {
             let cell = row.cell(at);
             if !cell.contains(';') && cell.split([',', '\n']).any(|it| !plain.contains(&key(it))) {
                 self.mistake_in(row, at, format!("other cells part groups with semicolons, so the comma in {cell:?} may be part of a name; write a semicolon, or leave it out"));
+            }
+        }
+    }
+
+    /// Whoever is left in no group at all is named anyway.
+    fn check_blanks(&mut self) {
+        let Some(column) = self.headings.column(Kind::Groups) else { return };
+        let mut rows = Vec::from_iter(self.named.values().flat_map(|it| it.1.iter().copied()));
+        rows.sort_by_key(|it| it.number);
+        let blanks = BTreeMap::from_iter(above::merged_blanks(&rows, column));
+        for row in rows.into_iter().filter(|it| blanks.contains_key(&it.number)) {
+            let place = self.named[&key(self.headings.cell(row, Kind::Name))].0;
+            if !self.roster.people[place].groups.is_empty() {
+                self.remark(
+                    row,
+                    "Not given the group above, though the cells may have been merged",
+                );
             }
         }
     }

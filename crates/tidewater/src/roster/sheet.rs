@@ -1,13 +1,12 @@
 //! Reads the cells of a table as a spreadsheet program saves it: as a workbook, or as text.
 
-use std::{collections::BTreeSet, io::Cursor, ops::RangeInclusive};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use anyhow::{Context, Result, bail, ensure};
-use calamine::{Data, Dimensions, Range, Reader, SheetType, SheetVisible, Sheets};
+use anyhow::{Result, bail};
 use encoding_rs::{Encoding, UTF_8};
 use unicode_normalization::UnicodeNormalization;
 
-use super::looks::{self, Looks};
+use super::workbook;
 
 /// Where the decimal mark is a comma, cells are parted by semicolons; "Unicode text" has tabs.
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -15,16 +14,52 @@ const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 /// How a zip file begins, which .xlsx and .ods are; and an .xls, or a workbook with a password.
 const WORKBOOK_MARKS: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 
+/// As many as an .xls has. Every row takes memory for each column up to the last that has a cell.
+pub(super) const MOST_COLUMNS: usize = 256;
+
 /// One sheet of a workbook, or a text as one delimiter parts it.
 pub struct Table {
     /// The sheet's name.
     pub sheet: Option<String>,
     pub is_hidden: bool,
     pub rows: Vec<Row>,
+    /// The row and column, from 0, of its first cell that is too far to the right to be read.
+    pub(super) far_cell: Option<(u32, u32)>,
+}
+
+/// A cell so far from the others that the space between them would fill the memory.
+#[derive(Debug)]
+pub struct FarCell {
+    pub(super) sheet: Option<String>,
+    pub(super) place: (u32, u32),
+}
+
+impl std::error::Error for FarCell {}
+
+impl std::fmt::Display for FarCell {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let (row, column) = (u64::from(self.place.0) + 1, letters(self.place.1 as usize));
+        let sheet = self.sheet.as_ref().map(|it| format!(" of sheet {it}")).unwrap_or_default();
+        write!(out, "cell {column}{row}{sheet} lies far from the list; delete it, and save again")
+    }
+}
+
+impl Table {
+    /// Its rows, unless they lack a cell. A sheet that is not the roster may have any.
+    pub fn whole_rows(&self) -> Result<&[Row], FarCell> {
+        let far = |place| Err(FarCell { sheet: self.sheet.clone(), place });
+        self.far_cell.map_or(Ok(&self.rows), far)
+    }
+}
+
+/// What a spreadsheet calls a column.
+pub fn letters(column: usize) -> String {
+    let before = (column / 26).checked_sub(1).map(letters).unwrap_or_default();
+    format!("{before}{}", char::from(b'A' + (column % 26) as u8))
 }
 
 /// A row that is not empty.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Row {
     /// As the spreadsheet program counts, from 1.
     pub number: usize,
@@ -66,17 +101,16 @@ pub fn is_workbook(bytes: &[u8]) -> bool {
 /// Every table that the file may be meant as. Only their headings can tell which it is.
 pub fn read(bytes: &[u8], encoding: Option<&'static Encoding>) -> Result<Vec<Table>> {
     if is_workbook(bytes) {
-        return read_workbook(bytes).context(
-            "it can't be read as a workbook. It may be damaged, have a password, or be an .xlsb; save \
-             it again as .xlsx, .ods or CSV UTF-8",
-        );
+        let advice = "it can't be read as a workbook. It may be damaged, have a password, or be an .xlsb; \
+                      save it again as .xlsx, .ods or CSV UTF-8";
+        let explain = |it: anyhow::Error| if it.is::<FarCell>() { it } else { it.context(advice) };
+        return workbook::read(bytes).map_err(explain);
     }
     let text = decode(bytes, encoding.unwrap_or(UTF_8))?;
     // Excel's own hint, which it does not count as a row.
     let hinted = text.split_once('\n').filter(|(first, _)| first.starts_with("sep="));
     let text = hinted.map_or(text.as_str(), |(_, rest)| rest);
-    let table = |delimiter| Table { sheet: None, is_hidden: false, rows: part(text, delimiter) };
-    Ok(DELIMITERS.map(table).into())
+    Ok(DELIMITERS.map(|it| part(text, it)).into())
 }
 
 /// The code page of this name.
@@ -104,19 +138,21 @@ fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
     Ok(text)
 }
 
-fn tidy(cell: &str) -> String {
+pub(super) fn tidy(cell: &str) -> String {
     cell.trim().nfc().collect()
 }
 
-fn part(text: &str, delimiter: u8) -> Vec<Row> {
+fn part(text: &str, delimiter: u8) -> Table {
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true);
-    let (mut rows, mut number) = (Vec::new(), 0);
+    let (mut rows, mut number, mut far_cell) = (Vec::new(), 0, None);
     for record in builder.from_reader(text.as_bytes()).records().map_while(Result::ok) {
         // The reader passes over empty lines, which are rows too.
         let start = record.position().map_or(0, |position| position.byte() as usize);
         number += 1 + text.as_bytes()[start..].iter().take_while(|&&byte| byte == b'\n').count();
-        let cells: Vec<String> = record.iter().map(tidy).collect();
+        let cells = Vec::from_iter(record.iter().take(MOST_COLUMNS).map(tidy));
+        let far = (MOST_COLUMNS..record.len()).find(|&at| !record[at].trim().is_empty());
+        far_cell = far_cell.or(far.map(|at| (number as u32 - 1, at as u32)));
         if cells.iter().any(|cell| !cell.is_empty()) {
             let has_a_row = |cell: &str| {
                 cell.starts_with('\n')
@@ -136,7 +172,7 @@ fn part(text: &str, delimiter: u8) -> Vec<Row> {
             });
         }
     }
-    rows
+    Table { sheet: None, is_hidden: false, rows, far_cell }
 }
 
 /// Whether the first row of this text has a quoted cell that does not end where a cell can. The reader
@@ -162,77 +198,6 @@ fn is_unclosed(text: &[u8], delimiter: u8) -> bool {
         is_at_start = byte == delimiter;
     }
     false
-}
-
-fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
-    let mut book = calamine::open_workbook_auto_from_rs(Cursor::new(bytes))?;
-    let (sheets, looks) = (book.sheets_metadata().to_vec(), looks::of(bytes)?);
-    ensure!(looks.len() >= sheets.len(), "it is not clear what each of its sheets hides");
-    let read = |(sheet, looks): (calamine::Sheet, Looks)| {
-        let merged = match &mut book {
-            Sheets::Xlsx(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
-            Sheets::Xlsb(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
-            Sheets::Xls(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
-            Sheets::Ods(_) => looks.merged.clone(),
-        };
-        let mut rows = rows_of(&book.worksheet_range(&sheet.name)?, &merged);
-        for range in &looks.hidden_rows {
-            let [first, end] = [range.start, range.end]
-                .map(|at| rows.partition_point(|it| it.number <= at as usize));
-            rows[first..end].iter_mut().for_each(|row| row.is_hidden = true);
-        }
-        for row in &mut rows {
-            let is_hidden =
-                |&at: &usize| looks.hidden_columns.iter().any(|it| it.contains(&(at as u32)));
-            let is_struck = |&at: &usize| looks.is_struck(row.number as u32 - 1, at as u32);
-            row.hidden_cells = (0..row.cells.len()).filter(is_hidden).collect();
-            row.struck_cells = (0..row.cells.len()).filter(is_struck).collect();
-        }
-        Ok(Table {
-            sheet: Some(sheet.name),
-            is_hidden: sheet.visible != SheetVisible::Visible,
-            rows,
-        })
-    };
-    sheets.into_iter().zip(looks).filter(|it| it.0.typ == SheetType::WorkSheet).map(read).collect()
-}
-
-fn rows_of(range: &Range<Data>, merged: &[Dimensions]) -> Vec<Row> {
-    let (top, left) = range.start().map_or((0, 0), |it| (it.0 as usize, it.1 as usize));
-    let row = |(at, cells): (usize, &[Data])| {
-        let cells = std::iter::repeat_n(String::new(), left).chain(cells.iter().map(text_of));
-        Row { number: top + at + 1, cells: cells.collect(), ..Row::default() }
-    };
-    let mut rows = Vec::from_iter(range.rows().enumerate().map(row));
-    for &Dimensions { start, end } in merged {
-        let Some(text) = range.get_value(start).map(text_of) else { continue };
-        let [first, last] = [start.1, end.1].map(|it| it as usize);
-        let height = end.0.saturating_sub(start.0) as usize + 1;
-        for row in rows.iter_mut().skip(start.0 as usize - top).take(height) {
-            let is_alone =
-                row.cells.iter().enumerate().all(|(at, it)| at == first || it.is_empty());
-            row.merged.push(first..=last);
-            row.is_banner = is_alone && last > first;
-            row.cells.iter_mut().take(last + 1).skip(first).for_each(|it| it.clone_from(&text));
-        }
-    }
-    rows.retain(|row| row.cells.iter().any(|cell| !cell.is_empty()));
-    rows
-}
-
-fn text_of(cell: &Data) -> String {
-    match cell {
-        // Left to itself, it would be a count of days.
-        Data::DateTime(time) => {
-            let (year, month, day, hour, minute, ..) = time.to_ymd_hms_milli();
-            match (time.as_f64() < 1.0, hour > 0 || minute > 0) {
-                (true, _) => format!("{hour:02}:{minute:02}"),
-                (false, false) => format!("{year}-{month:02}-{day:02}"),
-                (false, true) => format!("{year}-{month:02}-{day:02} {hour:02}:{minute:02}"),
-            }
-        }
-        other => tidy(&other.to_string()),
-    }
 }
 
 #[cfg(test)]

@@ -297,3 +297,48 @@ fn what_a_condition_may_strike_out_in_an_xls_gives_no_seat() {
         assert_eq!(error.contains("row 2: it is struck out"), is_struck, "{error}");
     }
 }
+
+#[test]
+fn a_ditto_is_the_cell_above_and_never_a_group() {
+    for ditto in ["〃", "ditto", "as above"] {
+        let roster = read(format!("Name,Groups\nAna,a\nBen,{ditto}\nCy,b\nDi,{ditto}"));
+        assert_eq!(listed(&roster), ["Ana: a", "Ben: a", "Cy: b", "Di: b"]);
+        for rows in [format!("Ana,\nBen,{ditto}"), format!("Ana,a\nBen,b;{ditto}")] {
+            let error = refusal(format!("Name,Groups\n{rows}"));
+            assert!(error.contains("row 3") && error.contains("the cell above"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_post_that_nobody_has_gets_no_key() {
+    for name in ["Vacant", "TBD", "tbc 2", "(vacante)", "?", "To be assigned"] {
+        let error = refusal(format!("Name,Officer,Groups\nAna,,a\n{name},yes,a"));
+        assert!(error.contains("row 3") && error.contains("nobody has yet"), "{error}");
+    }
+    assert_eq!(listed(&read("Name,Groups\nNil,a\nSi,a\n1,a")), ["Nil: a", "Si: a", "1: a"]);
+}
+
+#[test]
+fn what_may_have_been_merged_is_noted() {
+    let roster = read("Name,Group 1,Group 2\nJosé,Boats,All\nJose,,All");
+    assert_eq!(listed(&roster), ["José: All Boats", "Jose: All"]);
+    assert!(roster.notes[0].ends_with("may have been merged: row 3."), "{:?}", roster.notes);
+}
+
+#[test]
+fn a_far_cell_takes_no_room_or_is_refused_by_its_name() {
+    let xlsx = include_bytes!("../../tests/rosters/far.xlsx");
+    let tables = sheet::read(xlsx, None).unwrap();
+    assert_eq!(Vec::from_iter(tables[0].rows.iter().map(|it| it.number)), [1, 2, 1_048_576]);
+    let wide = read_as(xlsx, None, Some("Wide")).err().unwrap().to_string();
+    let text = format!("Name,Groups\nAna,a{}x", ",".repeat(700));
+    for (error, cell) in [
+        (wide, "XFD9 of sheet Wide"),
+        (refusal(include_bytes!("../../tests/rosters/far.ods")), "J1048576 of sheet 1"),
+        (refusal(include_bytes!("../../tests/rosters/far.xls")), "IV65536 of sheet 1"),
+        (refusal(text), "ZZ2"),
+    ] {
+        assert!(error.starts_with(&format!("cell {cell} lies far")), "{error}");
+    }
+}

@@ -25,7 +25,7 @@ use crate::{
         desk::{Enrolled, Offered, Recruit},
         devices::{Namesake, SharedName},
     },
-    roster::{Roster, sheet},
+    roster::sheet,
     tables::from_csv,
 };
 
@@ -209,8 +209,7 @@ async fn read_roster(
         let encoding = options.encoding.as_deref().map(sheet::encoding).transpose();
         let (bytes, encoding) = (bytes?, encoding.map_err(anyhow::Error::msg)?);
         let of_roster = || {
-            let roster = Roster::read(&sheet::read(&bytes, encoding)?, options.sheet.as_deref())?;
-            let rows = desk.list_of(&roster);
+            let rows = desk.list_in(&sheet::read(&bytes, encoding)?, options.sheet.as_deref())?;
             ensure!(
                 !rows.is_empty(),
                 "nobody on it has only a phone; write yes for them in a column Phone only"

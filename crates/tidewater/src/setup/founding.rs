@@ -2,7 +2,12 @@
 //!
 //! Each box is an officer and an admin of every group, so that it can enrol anyone. The first founds the groups.
 
-use std::{collections::BTreeSet, fs, net::SocketAddr, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::SocketAddr,
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use axum::http::StatusCode;
@@ -20,13 +25,15 @@ use crate::{
     api::Problem,
     folder::{Folder, create_private_dir},
     identity::Secret,
+    kit,
     provision::{
         self, Order, charter, lists,
         plan::{Answers, Plan},
         register::Register,
     },
     roster::{
-        Person, Roster, key, sheet,
+        Person, Roster, key,
+        sheet::{self, FarCell},
         untidy::{Choices, Reading},
     },
     zips::zip,
@@ -86,7 +93,11 @@ impl Spreadsheet {
         let encoding = encoding.map_err(anyhow::Error::msg)?;
         let bytes = BASE64.decode(self.file.as_bytes())?;
         let tables = sheet::read(&bytes, encoding).map_err(|error| {
-            let code = if sheet::is_workbook(&bytes) { "bad_workbook" } else { "bad_code_page" };
+            let code = match sheet::is_workbook(&bytes) {
+                _ if error.is::<FarCell>() => "far_cell",
+                true => "bad_workbook",
+                false => "bad_code_page",
+            };
             Problem::new(StatusCode::BAD_REQUEST, code, format!("{error:#}"))
         })?;
         Reading::of(&tables, self.choices.clone())
@@ -104,7 +115,14 @@ impl Founding {
         let (name, passphrase) = (self.name.trim(), &*self.passphrase);
         check_name(name)?;
         check_new_passphrase(passphrase)?;
-        let plan = Plan::of(self.roster()?, &Register::default(), &Answers::default())?;
+        let reading = self.spreadsheet.read()?;
+        let (choices, roster) = (reading.choices.clone(), reading.into_roster()?);
+        // The page has asked about names that look alike.
+        let answers = Answers { is_as_spelled: true, has_charter: true, ..Answers::default() };
+        // A desk knows the spreadsheet by this, so it is without the boxes.
+        let fingerprint = roster.whole_fingerprint();
+        let plan = Plan::of(self.with_boxes(roster)?, &Register::default(), &answers)?;
+        let plan = Plan { fingerprint, ..plan };
         let (secret, kit, papers) =
             (Secret::generate(), scratch.join("kit"), scratch.join(CHARTER));
         create_private_dir(&papers)?;
@@ -118,6 +136,7 @@ impl Founding {
         let pack = |it: provision::Keyless| {
             let folder = Folder::at(kit.join(&it.name));
             opening.save(&folder, &it.secret.identity())?;
+            kit::save_choices(&folder, &it.secret.identity(), &choices)?;
             Parcel::of(&folder, it)
         };
         let mut parcels = made.keyless.into_iter().map(pack).collect::<Result<Vec<_>>>()?;
@@ -143,13 +162,15 @@ impl Founding {
     }
 
     /// The boxes, and then the spreadsheet's people.
-    fn roster(&self) -> Result<Roster> {
-        let mut roster = self.spreadsheet.read()?.into_roster()?;
+    fn with_boxes(&self, mut roster: Roster) -> Result<Roster> {
         ensure!(!self.boxes.is_empty(), "this box needs a name");
-        let groups = BTreeSet::from_iter(roster.people.iter().flat_map(|it| it.groups.clone()));
+        let mut sizes = BTreeMap::<_, usize>::new();
+        for group in roster.people.iter().flat_map(|it| &it.groups) {
+            *sizes.entry(group.clone()).or_default() += 1;
+        }
+        let groups = BTreeSet::from_iter(sizes.keys().cloned());
         let most = MAX_MEMBERS.saturating_sub(self.boxes.len());
-        for group in &groups {
-            let size = roster.people.iter().filter(|it| it.groups.contains(group)).count();
+        for (group, size) in sizes {
             ensure!(size <= most, "{group} has {size} people, and beside the boxes {most} fit");
         }
         for (at, CampBox { name, camp }) in self.boxes.iter().enumerate() {

@@ -94,6 +94,7 @@ fn only_the_phone_whose_digits_are_approved_gets_a_seat_or_learns_anything() {
     desk.cli(&["desk", "approve", &code, "ana núñez"]);
     refuses(&[&code, "Ben Ode"], "no waiting phone shows that code");
     refuses(&[&other, "Ana Núñez"], "is called Ana Núñez already");
+    refuses(&[&other, "Ana Nunez", "--role", "cook"], "is called Ana Núñez already");
     with_her_card["is_admitted"] = json!(true);
     assert_eq!(apply(&desk, with_her_card), third);
     let mut with_her_ticket = request(&ana, 0, "Ana");

@@ -201,3 +201,23 @@ fn no_file_of_a_kit_has_a_formula_and_each_is_read_back_as_it_was_meant() {
         assert!(text.is_ascii() || text.starts_with('\u{feff}'));
     }
 }
+
+#[test]
+fn names_that_look_alike_are_asked_about_once_and_never_joined() {
+    let office = Office::open();
+    let give = |rows: &str, kit: &str| {
+        fs::write(office.0.path().join("people.csv"), format!("Name,Groups\n{rows}")).unwrap();
+        office.run(&["provision", "people.csv", "--charter", "relief", "--no-admins", "--out", kit])
+    };
+    let rows = "Amal,Médicos\nArnal,Medicos";
+    fails_saying(&mut give(rows, "first"), "\"Médicos\" and \"Medicos\"");
+    // This leaves the register that an earlier release made without asking.
+    let said = succeeds(give(rows, "first").args(["--as-spelled", "--json"]));
+    assert!(said.contains("count as different people: Amal, Arnal."), "{said}");
+    succeeds(&mut give(&format!("{rows}\nEva,medicos"), "second"));
+    let register = register(office.0.path());
+    let people = register.lines().skip(1).map(|it| Vec::from_iter(it.split(',')));
+    let people = Vec::from_iter(people.map(|it| format!("{}: {}", it[0], it[3].to_lowercase())));
+    assert_eq!(people, ["Amal: médicos", "Arnal: medicos", "Eva: medicos"]);
+    fails_saying(&mut give("Leo,Mèdicos", "third"), "look alike");
+}

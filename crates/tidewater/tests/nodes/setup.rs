@@ -326,3 +326,29 @@ fn a_further_box_that_is_killed_at_any_write_is_new_or_whole() {
     let file = bytes_of(&north.start().found(&["North", "South"]).unwrap()[1]);
     kill_at_each_write(|new| new.join(&file, WORDS), |whole| whole.is_officer("South box"));
 }
+
+/// A box that has been set up from [`SHEET`], and whose desk is open.
+fn founded(machine: &Machine) -> Running {
+    let running = machine.start();
+    running.finish(&running.found(&["North"]).unwrap()).unwrap();
+    running.await_desk();
+    running
+}
+
+#[test]
+fn a_desk_takes_the_spreadsheet_that_set_it_up_and_guesses_at_no_other() {
+    let machine = Machine::new();
+    let north = founded(&machine);
+    let load = |text: &str| {
+        let file = machine.0.path().join("sheet");
+        fs::write(&file, text).unwrap();
+        north.api.upload::<Value>("/v1/desk/roster", &mut fs::File::open(file).unwrap())
+    };
+    let poster = north.api.get::<Value>("/v1/desk/poster").unwrap();
+    let moved = "Camp;Team;Lead;First;Last\nNorth;Boats;x;Ana;Ruiz\nSouth;Boats;;Ben;Oku";
+    for text in [SHEET, moved] {
+        assert_eq!(load(text).unwrap()["people"], poster["poster"]["people"]);
+    }
+    let other = load(&SHEET.replace("Oku,Boats", "Oku,Vans")).unwrap_err().to_string();
+    assert!(other.contains("not the spreadsheet that set this box up"), "{other}");
+}
