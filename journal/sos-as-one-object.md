@@ -44,6 +44,8 @@ The reads of the disk for a call, a minute, its closing and another minute, in `
 | One search for each call, at each sweep | 15,905 | 63,606 | 5,732 | 22,982 |
 | This design | 9,142 | 36,443 | 5,932 | 23,782 |
 
+On real processes, in a debug build on a busy machine, a box in 1,000 groups rang another after 0.8 s, and then used 0.07 of a core. In 3,000 groups it took 2.2 s, and 0.24. Each is one run.
+
 The code did not get shorter. The caller's and the reader's files had 637 lines, and have 1146. The special cases for new seats and lost lives are gone, but pacing, renewal, adoption and the test of senders are new.
 
 ## What is left

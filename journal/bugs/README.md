@@ -1319,9 +1319,9 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1077 | fixed | [To make one more admin made a thief's list stand](bug-one-more-admin-made-a-thiefs-list-stand.md) |
 | I1078 | fixed | [To make one more admin took the office from a replacement](bug-one-more-admin-took-a-replacements-office.md) |
 | I1079 | fixed | [`group admit` left a group without its admins, and called it done](bug-group-admit-left-a-group-without-admins.md) |
-| I1131 | fixed | [A tampered member could mute, move or end another's SOS unseen](bug-a-member-could-speak-for-a-caller.md) |
+| I1131 | partly fixed | [A tampered member could mute, move or end another's SOS unseen](bug-a-member-could-speak-for-a-caller.md) |
 | I1132 | fixed | [A closed SOS rang on for someone who had its closing in another group](bug-a-closed-sos-rang-on-in-a-second-group.md) |
-| I1133 | fixed | [After a lost disk or a return, groups kept an SOS as it no longer was](bug-a-callers-node-sent-each-step-once.md) |
+| I1133 | partly fixed | [After a lost disk or a return, groups kept an SOS as it no longer was](bug-a-callers-node-sent-each-step-once.md) |
 | I1134 | fixed | [An SOS lacked a position that its caller's node had been given](bug-an-sos-lacked-a-position-that-its-node-had.md) |
 | I1135 | fixed | [An open SOS expired with its messages](bug-an-open-sos-expired.md) |
 | I1136 | partly fixed | [An SOS that crossed its caller's removal was shown to nobody](bug-an-sos-that-crossed-a-removal-was-lost.md) |

@@ -1,6 +1,6 @@
 # After a lost disk or a return, groups kept an SOS as it no longer was
 
-**Fixed.** I1133. Wrong answer. Found by an outside test.
+**Partly fixed.** I1133. Wrong answer. Found by an outside test.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ The caller's node sent each step once, by what its disk had just then, and never
 ## Fix
 
 The node stores what its user last said, and sends each group whatever it lacks of that. The ID follows from the retry key. See [the design](../sos-as-one-object.md).
+A call that had lapsed is still forgotten with a wiped disk. The settings backup would have to carry it.
 
 ## Test
 

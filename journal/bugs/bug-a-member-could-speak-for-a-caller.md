@@ -1,6 +1,6 @@
 # A tampered member could mute, move or end another's SOS unseen
 
-**Fixed.** I1131. Wrong answer. Found by a review.
+**Partly fixed.** I1131. Wrong answer. Found by a review.
 
 ## How it showed
 

@@ -109,6 +109,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 - **I1136. An SOS that crosses its caller's removal rings nobody.** [It is shown](bug-an-sos-that-crossed-a-removal-was-lost.md), unless the removal was for cause.
   Test: `sos_callers::known_issue_a_call_that_crosses_its_callers_removal_rings`.
+- **I1131. A later joiner believes the responders in any copy of an SOS,** and its position too while the caller is off. [That takes](bug-a-member-could-speak-for-a-caller.md) a tampered member.
+  Test: `sos_callers::known_issue_a_joiner_believes_no_responder_on_another_members_word`.
+- **I1133. A lapsed SOS is forgotten with a wiped disk,** since [only that disk had it](bug-a-callers-node-sent-each-step-once.md).
+  Test: `sos_callers::known_issue_a_lapsed_call_outlasts_a_wiped_disk`.
 - **I1138. An SOS's position has a false age** at [a reader who has never had its caller's wrong clock](bug-an-sos-position-had-a-false-age.md).
   Test: `sos_callers::known_issue_a_position_has_its_true_age_for_someone_who_has_never_had_its_callers_clock`.
 - **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.

@@ -353,3 +353,27 @@ fn known_issue_a_position_has_its_true_age_for_someone_who_has_never_had_its_cal
     let age_s = open(&mesh, 3, group)[0].located.unwrap().age_s;
     assert!(age_s < 60, "it is given as {age_s} s old");
 }
+
+#[test]
+#[should_panic(expected = "is said to be responding")]
+fn known_issue_a_joiner_believes_no_responder_on_another_members_word() {
+    let (mut mesh, group) = accepted(4, 3);
+    raise(&mut mesh, 0, &[group]);
+    join(&mut mesh, 2, group, 3);
+    let (call, responders) = (open(&mesh, 1, group).remove(0).sos, vec![mesh.person(2)]);
+    forge(&mut mesh, 1, group, Sos { responders, ..call });
+    assert_eq!(open(&mesh, 3, group)[0].sos.responders, [], "node 2 is said to be responding");
+}
+
+#[test]
+#[should_panic(expected = "is not told that it has lapsed")]
+fn known_issue_a_lapsed_call_outlasts_a_wiped_disk() {
+    let (mut mesh, group) = accepted(3, 3);
+    let id = raise(&mut mesh, 0, &[group]);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(120));
+    assert_eq!(lapsed(&mesh, 0), Some(id));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    assert_eq!(lapsed(&mesh, 0), Some(id), "its caller is not told that it has lapsed");
+}
