@@ -113,6 +113,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [gate](gate.md) | How does a node in a browser reach the mesh, and nothing else; and how does it enrol? |
 | | [sleepers](sleepers.md) | What must the mesh know of members who are awake a tenth of the time? |
 | | [leads of the tools](leads-of-the-tools.md) | What became of the leads about the tools and outside formats? |
+| | [wide runs](wide-runs.md) | How often are the brief, the map and the orders wrong when handovers, thefts, expiry and lost disks come together? |
 | | [oversight](oversight.md) | Who sees an order's answers, and can call it off, once its sender has gone? |
 | | [poster](poster.md) | How do all volunteers join by one code, with nothing shown to a stranger? |
 | | [groups by ID](groups-by-id.md) | Who founds a roster's group, and how do the other tools know which it is? |

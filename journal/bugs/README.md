@@ -1281,7 +1281,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I942 | fixed | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |
 | I874 | fixed | [A guest who was let in again was told no ends](bug-a-guest-who-was-let-in-again-was-told-no-ends.md) |
 | I875 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
-| I876 | open | [A member lacked two handed-over markers](../checked-record.md#the-repeat) |
+| I876 | open | [A relief lacks handed markers once their sharer or author is reported](bug-ends-and-quotes-are-judged-once.md) |
 | I877 | fixed | [A block waited for calm air, and went with the disk](bug-a-block-waited-for-calm-air.md) |
 | I1070 | fixed | [A whole side of a split signed a `Vouch` at once](bug-a-whole-side-vouched-at-once.md) |
 | I1130 | fixed | [An SOS from a node in many groups hung that node](bug-an-sos-in-many-groups-hung-its-caller.md) |
@@ -1370,3 +1370,11 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1234 | fixed | [A roster's slips became groups, and vacancies people](bug-a-rosters-slips-became-groups.md) |
 | I1235 | fixed | [A stray cell took gigabytes](bug-a-stray-cell-took-gigabytes.md) |
 | I1236 | fixed | [A desk refused the spreadsheet that set it up](bug-a-desk-refused-the-sheet-that-set-it-up.md) |
+| I1210 | open | [A thief's words outlive their fall in a handover](bug-ends-and-quotes-are-judged-once.md) |
+| I1211 | open | [A thief's unmark hides a marker from a relief](bug-ends-and-quotes-are-judged-once.md) |
+| I1212 | open | [A new shift keeps a replaced brief](bug-ends-and-quotes-are-judged-once.md) |
+| I1213 | open | [A forward goes out after its withdrawal is known](bug-ends-and-quotes-are-judged-once.md) |
+| I1214 | open | [A handover that is opened while out gives no markers](bug-ends-and-quotes-are-judged-once.md) |
+| I1215 | open | [What has ended can come back once its end has expired](bug-ends-and-quotes-are-judged-once.md) |
+| I1216 | open | [A returner can hand on a marker that was taken off](bug-ends-and-quotes-are-judged-once.md) |
+| I1217 | open | [A thief's victim who is back can lack the brief](bug-ends-and-quotes-are-judged-once.md) |

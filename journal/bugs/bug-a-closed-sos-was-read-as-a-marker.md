@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`present_swarm::wide`, of whose 60 seeds 4, 6, 48 and 53 stopped so.
+`wide::nothing_that_has_ended_or_fallen_is_confirmed_and_all_that_stands_is_shown`, of whose 60 seeds 4, 6, 48 and 53 stopped so.

@@ -117,7 +117,24 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `sos_callers::known_issue_a_position_has_its_true_age_for_someone_who_has_never_had_its_callers_clock`.
 - **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.
   Test: `passed_briefs::known_issue_a_call_that_is_closed_during_a_join_stays_closed`.
-- **I876. A member lacked two handed-over markers,** in [one record](../checked-record.md#the-repeat). No test.
+- **I876. [A relief lacks handed markers once their sharer or author is reported](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_a_handed_marker_outlasts_a_later_report_of_its_sharer_or_author`.
+- **I1210. [A thief's words outlive their fall in a handover](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_a_thiefs_words_fall_in_a_handover_too`.
+- **I1211. [A thief's unmark hides a marker from a relief](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_a_thiefs_unmark_hides_no_marker_from_a_relief`.
+- **I1212. [A new shift keeps a replaced brief](bug-ends-and-quotes-are-judged-once.md).**
+  Test: the case `seats/new_shift_keeps_a_replaced_brief`.
+- **I1213. [A forward goes out after its withdrawal is known](bug-ends-and-quotes-are-judged-once.md).**
+  Test: the case `orders/forward_goes_out_after_its_withdrawal`.
+- **I1214. [A handover that is opened while out gives no markers](bug-ends-and-quotes-are-judged-once.md).**
+  Test: the case `map/handover_opened_while_out_gives_no_markers`.
+- **I1215. [What has ended can come back once its end has expired](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_what_has_ended_stays_so_once_its_end_has_expired`.
+- **I1216. [A returner can hand on a marker that was taken off](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_a_returner_hands_on_no_marker_that_a_thief_and_then_a_member_have_taken_off`.
+- **I1217. [A thief's victim who is back can lack the brief](bug-ends-and-quotes-are-judged-once.md).**
+  Test: `wide::known_issue_a_returner_has_the_brief_that_its_thiefs_expired_pin_had_replaced`.
 - **I970. [Over 200 messages after a lost disk sort among older ones](bug-many-messages-after-a-wipe-sort-too-early.md),** in the app and its export, if they are written before the holders of those are back.
   Test: the case `clients/wiped_senders_messages_sort_above_its_old_ones`.
 - **I969. [A replacement is asked again](bug-a-replacement-was-asked-what-it-had-answered.md)** for what the lost device had acknowledged. The sender's roll call is right.

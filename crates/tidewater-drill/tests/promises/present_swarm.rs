@@ -10,6 +10,10 @@
 //!
 //! The runs of shifts add hasty changes of shift, and thieves who pin beside a member who adds someone. After each,
 //! every member must show the last brief that no thief has pinned.
+//!
+//! The [wide] runs draw most of that together.
+
+mod wide;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -571,7 +575,11 @@ fn run_shifts(is_urgent: bool) {
 }
 
 fn seeds() -> std::ops::Range<u64> {
-    env::var("PRESENT_SEEDS").map_or(0..60, |text| {
+    seeds_of("PRESENT_SEEDS")
+}
+
+fn seeds_of(variable: &str) -> std::ops::Range<u64> {
+    env::var(variable).map_or(0..60, |text| {
         let (from, to) = text.split_once("..").expect("a range, such as 1000..4000");
         from.parse().unwrap()..to.parse().unwrap()
     })
