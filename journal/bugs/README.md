@@ -1378,3 +1378,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1215 | open | [What has ended can come back once its end has expired](bug-ends-and-quotes-are-judged-once.md) |
 | I1216 | open | [A returner can hand on a marker that was taken off](bug-ends-and-quotes-are-judged-once.md) |
 | I1217 | open | [A thief's victim who is back can lack the brief](bug-ends-and-quotes-are-judged-once.md) |
+| I1237 | fixed | [`doctor` passed a box that served no phones](bug-doctor-passed-a-box-that-served-no-phones.md) |

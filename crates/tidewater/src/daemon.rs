@@ -192,7 +192,7 @@ fn serve_api(
 async fn open_desk((folder, identity): (Folder, Identity), gate: Arc<Gate>, duty: Duty) {
     let address = if let Duty::Box(address) = duty { address } else { None };
     if let Err(error) = opening::complete((&folder, &identity), &gate, address).await {
-        tracing::warn!("this box serves no phones until it is started again: {error:#}");
+        gate.fail(format!("this box serves no phones until it is started again: {error:#}"));
     } else if matches!(duty, Duty::Box(_)) && gate.status().gate.is_none() {
         tracing::warn!(
             "this folder has a node already, whose gate is closed; for a new box, name a new folder with --data"

@@ -220,8 +220,8 @@ pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Resul
 }
 
 /// Every phone has to come to a desk before the end, so it is said well ahead.
-pub fn expiry_warning(client: &Client) -> Option<String> {
-    let end = client.get::<GateStatus>("/v1/gate").ok()?.gate?.expires_unix_s?;
+pub fn expiry_warning(gate: &OpenGate) -> Option<String> {
+    let end = gate.expires_unix_s?;
     (end - jiff::Timestamp::now().as_second() < RENEWAL_NOTICE_S).then(|| {
         format!("phones can't use this gate after {}; see `tidewater desk renew`", date(end))
     })
@@ -233,12 +233,17 @@ pub(super) fn write_new(file: &Path, text: &str, then: &str, out: Output) -> Res
     out.show(json!({ "file": file }), |_| format!("Wrote {}. {then}", file.display()))
 }
 
-fn describe(GateStatus { gate, desk }: &GateStatus) -> String {
+fn describe(status: &GateStatus) -> String {
+    let faults = status.faults.iter().map(|it| format!("PROBLEM: {it}.\n"));
+    String::from_iter(faults) + &describe_settings(status)
+}
+
+fn describe_settings(GateStatus { gate, desk, faults }: &GateStatus) -> String {
     let Some(OpenGate { address, names, guests, expires_unix_s }) = gate else {
         return "The gate is closed. `tidewater desk open` makes the first desk, and `tidewater gate open FILE` a box.".into();
     };
-    let mut lines =
-        vec![format!("The gate is open at {address}. Phones that use it now: {guests}.")];
+    let is = if faults.is_empty() { "is open" } else { "is set to be open" };
+    let mut lines = vec![format!("The gate {is} at {address}. Phones that use it now: {guests}.")];
     lines.extend(expires_unix_s.map(|it| {
         format!("It answers as {}. Its certificate lasts until {}.", names.join(" and "), date(it))
     }));

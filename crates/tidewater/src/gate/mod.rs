@@ -77,6 +77,9 @@ pub struct GateStatus {
     pub gate: Option<OpenGate>,
     /// None while it is closed.
     pub desk: Option<OpenDesk>,
+    /// What keeps it from serving phones as it was told to, each with what to do.
+    #[serde(default)]
+    pub faults: Vec<String>,
 }
 
 /// A gate that is open.
@@ -146,6 +149,8 @@ pub struct Gate {
     names: watch::Sender<Option<Names>>,
     /// The port that its thread was started for. That may take a moment to let go of it.
     held_port: OnceLock<u16>,
+    /// What has gone wrong as it started. A change that succeeds puts an end to that.
+    failure: watch::Sender<Option<String>>,
 }
 
 impl Gate {
@@ -170,10 +175,11 @@ impl Gate {
             handout,
             names,
             held_port,
+            failure: Default::default(),
         };
         let gate = Arc::new(gate);
         if let Err(error) = gate.resume() {
-            tracing::warn!("phones are not served as before: {error}");
+            gate.fail(format!("phones are not served as before: {error}"));
         }
         gate.resume_mail();
         tokio::spawn(crate::api::vital::vital(gate.clone().give_owed_seats()));
@@ -203,12 +209,26 @@ impl Gate {
         app.map(drop)
     }
 
-    /// What is open.
+    /// Logs why it has not started as it should, and keeps that for its status.
+    pub fn fail(&self, failure: String) {
+        tracing::warn!("{failure}");
+        self.failure.send_replace(Some(failure));
+    }
+
+    /// What is open, and what fails.
     pub fn status(&self) -> GateStatus {
-        let saved = self.saved();
+        let (saved, mut faults) = (self.saved(), Vec::from_iter(self.failure.borrow().clone()));
         let Some(saved) = saved.as_ref().filter(|it| it.role != Role::Closed) else {
-            return GateStatus::default();
+            return GateStatus { faults, ..GateStatus::default() };
         };
+        for (site, loss) in [(&self.site, "gets in"), (&self.handout, "gets the certificate")] {
+            faults.extend(site.borrow().as_ref().and_then(Site::fault).map(|it| {
+                format!("no phone {loss}, since the gate {it}. Bring that address back, or stop what has its port")
+            }));
+        }
+        if saved.role == Role::App {
+            faults.push(format!("the desk enrols no phone, since {}", Refusal::FromCopy));
+        }
         let (keys, authority) = (saved.keys.as_ref(), saved.authority());
         let gate = OpenGate {
             address: saved.address,
@@ -222,7 +242,7 @@ impl Gate {
             fingerprint: authority.as_deref().map(certificate::fingerprint),
             certificate: keys.map(|it| it.gates[0].1.authority.clone()),
         });
-        GateStatus { gate: Some(gate), desk }
+        GateStatus { gate: Some(gate), desk, faults }
     }
 
     /// The guests who are awake, and want to be found.
@@ -356,7 +376,9 @@ impl Gate {
         }
         let app = next.app()?;
         self.keep(&next)?;
-        Ok(self.serve(saved.insert(next), app)?)
+        self.serve(saved.insert(next), app)?;
+        self.failure.send_replace(None);
+        Ok(())
     }
 
     /// Finds out whether `address` can be bound, and which port it gets if that is 0.
@@ -373,12 +395,11 @@ impl Gate {
         let (Saved { address, keys, .. }, is_open) = (saved, saved.role != Role::Closed);
         let tls = keys.as_ref().map(|it| it.server_config(app.is_some())).transpose()?;
         let handout = saved.authority().map(handout::of_certificate);
-        let handout_site = handout
-            .as_ref()
-            .map(|_| Site { address: (address.ip(), saved.handout_port).into(), tls: None });
+        let handout_site =
+            handout.as_ref().map(|_| Site::new((address.ip(), saved.handout_port).into(), None));
         *self.routers() =
             [site::router(self.clone(), saved.origin(), app), handout.unwrap_or_default()];
-        self.site.send_replace(is_open.then_some(Site { address: *address, tls }));
+        self.site.send_replace(is_open.then(|| Site::new(*address, tls)));
         self.handout.send_replace(handout_site);
         let is_on_a_link = is_open && !address.ip().is_loopback();
         self.names

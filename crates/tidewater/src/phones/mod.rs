@@ -269,7 +269,7 @@ impl Phones {
     }
 
     fn serve_if(&self, is_wanted: bool, saved: &Saved) -> anyhow::Result<()> {
-        let site = Site { address: saved.address, tls: Some(saved.certificates.server_config()?) };
+        let site = Site::new(saved.address, Some(saved.certificates.server_config()?));
         self.site.send_replace(is_wanted.then_some(site));
         Ok(())
     }

@@ -66,6 +66,19 @@ pub(crate) struct Site {
     pub address: SocketAddr,
     /// None for what is public, or stays on this machine.
     pub tls: Option<Arc<ServerConfig>>,
+    /// Why the last try to listen there has failed.
+    fault: watch::Sender<Option<String>>,
+}
+
+impl Site {
+    pub fn new(address: SocketAddr, tls: Option<Arc<ServerConfig>>) -> Site {
+        Site { address, tls, fault: Default::default() }
+    }
+
+    /// Why nothing listens there yet, if it has been tried.
+    pub fn fault(&self) -> Option<String> {
+        self.fault.borrow().clone()
+    }
 }
 
 /// Serves the latest site. Each change ends every connection, an unpaired phone's event stream
@@ -82,8 +95,8 @@ pub(crate) async fn run(mut sites: watch::Receiver<Option<Site>>, router: impl F
 }
 
 async fn serve(site: Option<Site>, router: Router) {
-    let Some(Site { address, tls }) = site else { return pending().await };
-    let listener = bind(address).await;
+    let Some(Site { address, tls, fault }) = site else { return pending().await };
+    let listener = bind(address, &fault).await;
     let mut connections = JoinSet::new();
     let mut callers: Vec<Caller> = Vec::new();
     loop {
@@ -119,15 +132,16 @@ fn make_room(callers: &mut Vec<Caller>) -> bool {
     greediest.map(|held| callers.remove(held[0]).task.abort()).is_some()
 }
 
-async fn bind(address: SocketAddr) -> TcpListener {
-    let mut has_warned = false;
+async fn bind(address: SocketAddr, fault: &watch::Sender<Option<String>>) -> TcpListener {
     loop {
-        match TcpListener::bind(address).await {
+        let bound = TcpListener::bind(address).await;
+        let why = bound.as_ref().err().map(|error| format!("can't listen at {address}: {error}"));
+        let has_warned = fault.send_replace(why).is_some();
+        match bound {
             Ok(listener) => return listener,
             Err(_) if has_warned => {}
             Err(error) => tracing::warn!(%address, %error, "phones can't be served yet"),
         }
-        has_warned = true;
         sleep(RETRY_PAUSE).await;
     }
 }

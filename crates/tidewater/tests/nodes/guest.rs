@@ -38,7 +38,7 @@ pub struct Installed {
 
 impl Installed {
     #[expect(deprecated, reason = "ring is the one provider, as in the program")]
-    pub fn at(GateStatus { gate, desk }: GateStatus) -> Installed {
+    pub fn at(GateStatus { gate, desk, .. }: GateStatus) -> Installed {
         let (desk, mut roots) = (desk.unwrap(), RootCertStore::empty());
         roots.add(BASE64.decode(desk.certificate.unwrap().as_bytes()).unwrap().into()).unwrap();
         Installed {

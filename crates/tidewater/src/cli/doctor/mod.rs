@@ -3,6 +3,7 @@
 //! It sends nothing to the mesh. The node is already trying its peers, and its counts tell
 //! silence from rejection. What it knows of a peer may be old, so such a finding says how old.
 
+mod gate;
 mod kit;
 mod network;
 
@@ -136,10 +137,7 @@ impl Findings {
         self.examine_groups(&groups, is_box);
         self.examine_kit(&client, &groups);
         self.examine_admins(&groups);
-        if let Some(advice) = super::gate::expiry_warning(&client) {
-            self.add(Level::Warning, "gate", advice);
-        }
-        Ok(())
+        self.examine_gate(&client)
     }
 
     fn examine_groups(&mut self, groups: &[Group], is_box: bool) {
