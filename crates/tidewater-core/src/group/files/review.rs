@@ -156,6 +156,7 @@ impl Review {
                 self.audit_at = cx.now + tuning::AUDIT_INTERVAL;
                 round = Round { number: round.number + 1, ..new };
                 self.audits.1 = Occasion::Routine;
+                fetches.on_audit();
                 self.duties.ask(cx.now);
             }
         }

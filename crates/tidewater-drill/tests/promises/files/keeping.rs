@@ -257,3 +257,41 @@ fn known_issue_a_file_outlasts_three_keepers_who_drop_it_once_the_others_have_ev
     }
     assert!(!sent.holders(&mesh).is_empty(), "no copy is left");
 }
+
+/// Node 0 sends small files, and its readers get only the messages.
+fn send_captions_alone(mesh: &mut Script, group: GroupId, count: usize) -> Vec<Sent> {
+    (1..mesh.nodes()).for_each(|it| cap(mesh, it, 0));
+    let sent = Vec::from_iter((0..count).map(|_| send(mesh, 0, group, 20_000)));
+    mesh.run_for(secs(5));
+    assert!(sent.iter().all(|it| it.state(mesh, 1).is_some() && it.holders(mesh) == [0]));
+    sent
+}
+
+#[test]
+fn files_that_are_gone_for_good_keep_out_no_others_of_their_sender() {
+    let (mut mesh, group) = accepted(3, 3);
+    let lost = send_captions_alone(&mut mesh, group, 300);
+    mesh.restart(0, NodeFault::Wipe);
+    (1..3).for_each(|it| cap(&mut mesh, it, 100_000_000));
+    mesh.run_for(secs(30));
+    mesh.command(1, |node, now| node.rename(now, group, "north"));
+    mesh.run_for(secs(120));
+    assert!(lost.iter().filter(|it| it.state(&mesh, 1) == Some(FileState::Sought)).count() >= 128);
+    let new = send(&mut mesh, 0, group, PHOTO);
+    mesh.wait_for(secs(10), |mesh| new.is_saved(mesh) && new.is_at(mesh, 0..3));
+}
+
+#[test]
+fn a_reader_finds_the_files_that_can_be_had_among_hundreds_that_cannot() {
+    let (mut mesh, group) = accepted(8, 8);
+    cap(&mut mesh, 3, 0);
+    let saved = Vec::from_iter((0..20).map(|_| send(&mut mesh, 0, group, 20_000)));
+    mesh.wait_for(secs(60), |mesh| saved.iter().all(|it| it.is_saved(mesh)));
+    send_captions_alone(&mut mesh, group, 400);
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(60));
+    cap(&mut mesh, 3, 100_000_000);
+    // Any update has it go through its files.
+    mesh.command(1, |node, now| node.rename(now, group, "north"));
+    mesh.wait_for(secs(600), |mesh| saved.iter().all(|it| it.is_at(mesh, [3])));
+}
