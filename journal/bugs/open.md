@@ -237,7 +237,6 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `slowness::known_issue_a_group_over_150_sites_has_a_p99_of_a_second_while_a_hub_is_cut_off`.
 - **I573. A box is slow to read for a large group of sleepers.** Each other member's visit costs a reader about 3 KB, and 60 bytes more for each member: 0.7 MB for a round of 80. Keep such groups under 100.
   `crowds::known_issue_a_message_at_a_box_costs_a_sleeper_the_same_in_a_group_of_any_size`
-- **I931. A long history can stop short after a wipe.** [Two groups of 20](bug-a-long-history-stops-short-after-a-wipe.md) lacked a sixth of their messages for 100 s, in one run of `bench/crowded.py`. Three of 16 have stopped so. No test.
 - **K92. Starting 50 of 1,000 nodes on one host misses the ten seconds.** Messages wait [for seconds](../figures.md#steady-chat) too. Start a few at a time.
   Test: `slowness::known_issue_many_who_start_together_on_a_busy_host_agree_and_send_in_ten_seconds`.
 - **K100. The first message after a start can wait 10 to 20 s.** That is with a subnet cut off, behind a long backlog, or with a stranger at a dead member's address. A removed member can cause it too, which is all that the test shows, and a tampered member can make it minutes.

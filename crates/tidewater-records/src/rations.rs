@@ -16,6 +16,11 @@ pub enum Source {
 }
 
 impl Source {
+    /// The member whose answer it is in.
+    pub fn member(self) -> Option<PersonId> {
+        if let Source::Member(holder) = self { Some(holder) } else { None }
+    }
+
     /// Whether its author's ration may turn it away.
     ///
     /// What another member has taken is always taken, or honest members would differ for good over

@@ -337,6 +337,15 @@ impl Outbox {
         self.drafts.front().is_some_and(|it| Some(it.generation) != generation)
     }
 
+    /// Whether the next draft is the user's, and has had to wait.
+    pub fn has_next_been_held(&self, records: &Records) -> bool {
+        let Some((entry, (body, _))) = self.drafts.front().zip(self.next_draft(records)) else {
+            return false;
+        };
+        self.told.is_some_and(|(_, untold)| entry.order < untold)
+            && !body.into_message(self.group, self.me, entry.number).is_silent()
+    }
+
     /// Calls the next draft unsent, and hands it back. Returns it if it was written to expire.
     pub fn abandon_next(&mut self, records: &mut Records) -> Option<Unsent> {
         let written = self.next_draft(records);

@@ -262,10 +262,11 @@ impl Pull {
         self.wanted.front().map_or(0, |&epoch| shared.tally(epoch).count)
     }
 
-    /// Starts over if the pull has ended incomplete, and says whether it has.
-    pub fn begin_again(&mut self) -> bool {
+    /// Starts over if the pull has ended incomplete, and says whether it has. So many messages are still `lacking`.
+    pub fn begin_again(&mut self, lacking: u64) -> bool {
         let is_incomplete = self.is_incomplete || self.is_partial;
-        *self = Pull::new(Tally::unknown(), Instant::default(), false);
+        let to_go = if self.is_incomplete { lacking } else { 0 };
+        *self = Pull { to_go, ..Pull::new(Tally::unknown(), Instant::default(), false) };
         is_incomplete
     }
 
@@ -417,7 +418,9 @@ impl Pull {
                 let is_barren = gained == 0 && self.first_count(shared) == self.asked_with;
                 let done = usize::from(finished).max(usize::from(is_barren));
                 self.wanted.drain(..done.min(self.wanted.len()));
-                !self.wanted.is_empty() || !self.is_partial && self.begin_search(shared, lot)
+                // A search would only have all that was turned away sent again.
+                let is_held_back = self.is_partial || self.is_incomplete && self.to_go > 0;
+                !self.wanted.is_empty() || !is_held_back && self.begin_search(shared, lot)
             }
         }
     }

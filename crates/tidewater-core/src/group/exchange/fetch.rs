@@ -385,10 +385,14 @@ impl Fetch {
         if !pull.is_incomplete {
             common.sync.returns.on_pulled(peer);
         }
+        let lacking = pull.lacks(common.mail.archive.total_for(peer));
+        if lacking == 0 && !pull.is_incomplete && !pull.is_partial && common.seats(peer) {
+            common.mail.backlogs.on_level(cx.now, peer);
+        }
         if pull.gained > 0 && common.knows(peer) {
             common.emit(cx, GroupOutput::Tell(peer));
         }
-        if pull.begin_again() { Yield::Retry } else { Yield::Spent }
+        if pull.begin_again(lacking) { Yield::Retry } else { Yield::Spent }
     }
 }
 

@@ -89,13 +89,15 @@ pub trait Peers {
 /// One group's asker.
 pub struct Asker<W> {
     leads: Vec<Lead<W>>,
+    /// The members' leads that have just been dropped, since they are down.
+    given_up: Vec<(PersonId, W)>,
     last_request: u32,
 }
 
 impl<W: Topical> Asker<W> {
     /// `seed` must differ at each start, so that no answer to an earlier life passes for a new one.
     pub fn new(seed: u32) -> Asker<W> {
-        Asker { leads: Vec::new(), last_request: seed }
+        Asker { leads: Vec::new(), given_up: Vec::new(), last_request: seed }
     }
 
     /// Everything that is wanted, asked for or not.
@@ -172,10 +174,17 @@ impl<W: Topical> Asker<W> {
     }
 
     fn on_silence(&mut self, peers: &impl Peers, lead: Lead<W>) {
-        // One who comes back is greeted, and so becomes a lead again.
+        // One who comes back is mostly greeted, and so becomes a lead again.
         if !peers.is_down(lead.peer) || lead.failures < tuning::ASKS_OF_THE_SILENT {
             self.retry(peers, lead);
+        } else if lead.is_member {
+            self.given_up.push((lead.peer, lead.want));
         }
+    }
+
+    /// What has been given up so since the last call.
+    pub fn take_given_up(&mut self) -> Vec<(PersonId, W)> {
+        std::mem::take(&mut self.given_up)
     }
 
     /// Drops all leads to a peer.
