@@ -16,6 +16,9 @@ use crate::{
     names::{self, Lookalikes},
 };
 
+/// So many take the node about a fifth of a second in the largest group.
+const ORDERS_AT_ONCE: usize = 200;
+
 pub(super) fn routes() -> Routes {
     Routes::new().with(route!(open_orders, ask_about_orders)).with(route!(call_off))
 }
@@ -72,7 +75,7 @@ pub struct Reason {
     pub first_try: bool,
 }
 
-/// The open orders of all groups, the latest first. It looks at each group's last 200, and at those of its handovers.
+/// The open orders of all groups, the latest first. Those of handovers are among them.
 #[utoipa::path(get, path = "/v1/orders", tag = "messages",
     responses((status = OK, body = [OpenOrder])))]
 async fn open_orders(api: Api) -> Reply<Vec<OpenOrder>> {
@@ -91,17 +94,34 @@ async fn list(api: &Api, asks: bool) -> Reply<Vec<OpenOrder>> {
     let mut groups = api.node.read(groups::all).await?;
     groups.retain(|it| !it.is_request && it.standing != Standing::Out);
     let (lookalikes, mut all) = (Lookalikes::among(&api.identity, &groups, []), Vec::new());
-    // One group at a time, so that the node goes on in between.
     for group in groups {
-        let id = group.id;
-        let entries = api.indexed(move |index| index.last_orders(id)).await?;
-        let read = Vec::from_iter(entries.iter().filter_map(|it| asking(it.what.message()?)));
-        let of_group = move |node: &mut Node, now| Ok((open_in(node, now, id, read, asks), group));
-        let (open, group) = api.node.inquire(of_group).await?;
-        all.extend(open.into_iter().map(|it| named(it, &group, &lookalikes)));
+        let open = open_in_group(api, group.id, asks).await?;
+        all.extend(open.into_values().map(|it| named(it, &group, &lookalikes)));
     }
     all.sort_by_key(|it| Reverse(it.sent_at_unix_s));
     Ok(Json(all))
+}
+
+/// It looks at a page of orders at a time, so that the node goes on in between.
+async fn open_in_group(
+    api: &Api,
+    group: GroupId,
+    asks: bool,
+) -> Result<BTreeMap<MessageId, OpenOrder>, Problem> {
+    let handed = move |node: &mut Node, now| {
+        let handed = node.handed_orders(group).into_iter().map(|it| (it, None)).collect();
+        Ok(open_in(node, now, group, handed, asks))
+    };
+    let mut open = api.node.inquire(handed).await?;
+    let arrivals = api.indexed(move |index| index.all_orders(group)).await?;
+    for page in arrivals.chunks(ORDERS_AT_ONCE).map(Vec::from).collect::<Vec<_>>() {
+        let entries = api.indexed(move |index| index.arrived(&page)).await?;
+        let read = Vec::from_iter(entries.iter().filter_map(|it| asking(it.what.message()?)));
+        read.iter().for_each(|it| _ = open.remove(&it.0.id));
+        let of_page = move |node: &mut Node, now| Ok(open_in(node, now, group, read, asks));
+        open.extend(api.node.inquire(of_page).await?);
+    }
+    Ok(open)
 }
 
 /// An order, or a cancellation that asks as one does, with the order that it ends.
@@ -115,12 +135,11 @@ fn open_in(
     node: &mut Node,
     now: Now,
     group: GroupId,
-    read: Vec<(Order, Option<MessageId>)>,
+    orders: Vec<(Order, Option<MessageId>)>,
     asks: bool,
-) -> Vec<OpenOrder> {
+) -> BTreeMap<MessageId, OpenOrder> {
     let (me, waiting) = (node.id(), node.waiting(group));
-    let handed = node.handed_orders(group).into_iter().map(|it| (it, None));
-    let all = handed.chain(read).map(|it| (it.0.id, it));
+    let all = orders.into_iter().map(|it| (it.0.id, it));
     let describe = |(order, cancels): (Order, Option<MessageId>)| {
         let (fate, Order { id, sender, sent_at_unix_s, content, .. }) =
             (node.fate(order.version(group)), order);
@@ -163,7 +182,7 @@ fn open_in(
             answers,
         })
     };
-    BTreeMap::from_iter(all).into_values().filter_map(describe).collect()
+    BTreeMap::from_iter(all).into_values().filter_map(describe).map(|it| (it.id, it)).collect()
 }
 
 fn named(order: OpenOrder, group: &Group, lookalikes: &Lookalikes) -> OpenOrder {

@@ -24,9 +24,6 @@ const MOST_PINNED: usize = 20;
 /// The same for the user's own orders, each of which takes a line above the conversation.
 const MOST_ORDERS: usize = 2;
 
-/// How far back a conversation is searched for open orders.
-const MOST_LOOKED_AT: usize = 200;
-
 /// Why a message is pinned.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -242,12 +239,17 @@ pub(super) fn keep_most_pressing(all: &mut [Conversation]) {
     }
 }
 
-/// Anyone's latest orders.
-pub(super) fn last_orders(db: &Index, conv: i64) -> Result<Vec<Entry>> {
-    let selection = format!(
-        "entry e INDEXED BY in_order WHERE e.conv = ? AND e.asks ORDER BY e.clock DESC LIMIT {MOST_LOOKED_AT}"
-    );
-    select(db, &selection, [conv])
+/// The arrivals of anyone's orders.
+pub(super) fn all_orders(db: &Index, conv: i64) -> Result<Vec<i64>> {
+    let sql =
+        "SELECT arrival FROM entry INDEXED BY in_order WHERE conv = ? AND asks ORDER BY clock DESC";
+    db.sql(sql)?.query_map([conv], |row| row.get(0))?.collect()
+}
+
+/// The entries with these arrivals.
+pub(super) fn arrived(db: &Index, arrivals: &[i64]) -> Result<Vec<Entry>> {
+    let list = serde_json::Value::from(arrivals).to_string();
+    select(db, "entry e WHERE e.arrival IN (SELECT value FROM json_each(?))", [&list])
 }
 
 /// The user's latest orders that they are still following.
