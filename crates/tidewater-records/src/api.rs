@@ -629,7 +629,8 @@ pub enum DeliveryState {
     Sent,
     /// Synced here and at two other members.
     Saved,
-    /// It will never be sent, because this node lost its seat while it waited, or found it in a backup.
+    /// It will never be sent, because this node or its partner in a private conversation lost their seat while it
+    /// waited, or it was found in a backup.
     /// See [`Group::unsent`]. If it turns out to have been sent since that backup, it becomes `Sent`.
     Unsent,
 }

@@ -358,7 +358,7 @@ export default {
   },
   notSent: "Not sent",
   notSentNote:
-    "You stopped being a member while it waited, or it waited in a backup. It goes out only if you send it again.",
+    "You stopped being a member while it waited, or its only reader did, or it waited in a backup. It goes out only if you send it again.",
   handedBack: (text, more) =>
     `This message of yours was not sent: “${text}”${more > 0 ? ` (and ${number(more)} more)` : ""}`,
   sendNow: "Send it now",

@@ -362,7 +362,7 @@ export default {
   },
   notSent: "No enviado",
   notSentNote:
-    "Dejaste de ser miembro mientras esperaba, o esperaba en una copia de seguridad. Solo saldrá si lo envías de nuevo.",
+    "Tú o su único destinatario dejaron de ser miembros mientras esperaba, o esperaba en una copia de seguridad. Solo saldrá si lo envías de nuevo.",
   handedBack: (text, more) =>
     `Este mensaje tuyo no se envió: «${text}»${more > 0 ? ` (y ${number(more)} más)` : ""}`,
   sendNow: "Enviarlo ahora",

@@ -270,3 +270,19 @@ fn a_draft_that_went_out_at_a_later_sending_is_not_offered_after_a_restore(backe
     assert_eq!(offered(&mesh, group), [""; 0]);
     assert_eq!(mesh.inbox(1, group), ["one truck"]);
 }
+
+#[test]
+fn a_private_message_is_handed_back_if_its_reader_turns_out_to_have_left() {
+    let mut mesh = Script::start(2);
+    let group = mesh.command(0, |node, now| node.create_group(now, tidewater_core::api::DIRECT));
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..2);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Start);
+    let id = mesh.send(0, group, "where are you?");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.roster(0, group), (0..1).into());
+    assert_eq!(mesh.group(0, group).unwrap().unsent, [id]);
+}

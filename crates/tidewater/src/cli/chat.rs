@@ -112,8 +112,8 @@ fn describe_delivery(state: DeliveryState, reached: &[String]) -> String {
             "saved; reached {names}, and perhaps nobody else. `tidewater roll-call` asks everyone"
         ),
         DeliveryState::Unsent => {
-            "not sent: you stopped being a member while it waited, or it waited \
-            in a backup. See `tidewater unsent`"
+            "not sent: you stopped being a member while it waited, or its only reader did, \
+            or it waited in a backup. See `tidewater unsent`"
                 .to_owned()
         }
     }
