@@ -23,7 +23,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | hang | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
-| hang | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
 | hang | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -1277,7 +1276,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I940 | fixed | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
 | I943 | fixed | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |
 | I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
-| I931 | open | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
+| I931 | fixed | [A backlog stopped short after a few seconds' silence](bug-a-long-history-stops-short-after-a-wipe.md) |
 | I942 | fixed | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |
 | I874 | fixed | [A guest who was let in again was told no ends](bug-a-guest-who-was-let-in-again-was-told-no-ends.md) |
 | I875 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
@@ -1379,3 +1378,8 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1216 | open | [A returner can hand on a marker that was taken off](bug-ends-and-quotes-are-judged-once.md) |
 | I1217 | open | [A thief's victim who is back can lack the brief](bug-ends-and-quotes-are-judged-once.md) |
 | I1237 | fixed | [`doctor` passed a box that served no phones](bug-doctor-passed-a-box-that-served-no-phones.md) |
+| I1041 | fixed | [Files that were gone for good kept out their sender's new ones](bug-missing-files-kept-out-new-ones.md) |
+| I1042 | fixed | [On a small disk a long backlog was called a flood](bug-a-backlog-was-called-a-flood.md) |
+| I1043 | fixed | [A box in thousands of groups did not do all that one in 30 does](bug-a-box-in-thousands-of-groups.md) |
+| I1044 | fixed | [An unanswered order left *Open orders* after 200 later ones](bug-an-old-open-order-left-the-list.md) |
+| I1045 | fixed | [A private message was `sent` to nobody](bug-a-private-message-was-sent-to-nobody.md) |

@@ -176,7 +176,7 @@ pub struct Newcomers {
 
 /// Every group of a node, as it sees them now.
 pub fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
-    node.groups().into_iter().map(|group| node.group(now, group)).collect()
+    node.all_groups(now)
 }
 
 /// A group of two by that name would pass for a private conversation, which offers no renaming.

@@ -43,15 +43,8 @@ impl Lookalikes {
         nearby: impl IntoIterator<Item = (PersonId, &'a str)>,
     ) -> Lookalikes {
         let salt = me.derive_key("name tags");
-        let people = groups.iter().flat_map(|group| {
-            let all = group.members.iter().chain(&group.former);
-            all.map(|it| {
-                let is_known = !it.is_lost && (!group.is_request || it.id == me.id());
-                (it.id, it.name.as_str(), (it.verified.is_some(), is_known))
-            })
-        });
-        let people =
-            people.chain(nearby.into_iter().map(|(id, name)| (id, name, Default::default())));
+        let nearby = nearby.into_iter().map(|(id, name)| (id, name, Default::default()));
+        let people = members_of(me, groups).chain(nearby);
         let named = groups.iter().filter(|group| !is_direct(group, None));
         let named = named.map(|group| (group.id, group.name.as_str(), !group.is_request));
         Lookalikes {
@@ -121,21 +114,78 @@ pub fn unfenced(name: &str) -> String {
     name.replace(|c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}'), "")
 }
 
+/// Everyone's names in a node's groups, for comparing a few more with them again and again.
+pub(crate) struct KnownNames {
+    by_likeness: ByLikeness<PersonId, PersonClaim>,
+    tagged: BTreeSet<PersonId>,
+}
+
+impl KnownNames {
+    pub fn of(me: &Identity, groups: &[Group]) -> KnownNames {
+        let by_likeness = by_likeness(members_of(me, groups));
+        KnownNames { tagged: by_likeness.values().flat_map(to_tag).collect(), by_likeness }
+    }
+
+    /// The tags that [`Lookalikes::among`] would give the owners of these further names.
+    pub fn tags<'a>(
+        &self,
+        me: &Identity,
+        further: impl Iterator<Item = (PersonId, &'a str)> + Clone,
+    ) -> Lookalikes {
+        let owners = BTreeSet::from_iter(further.clone().map(|it| it.0));
+        let mut tagged = Vec::from_iter(owners.intersection(&self.tagged).copied());
+        for (likeness, mut ids) in by_likeness(further.map(|it| (it.0, it.1, Default::default()))) {
+            ids.extend(self.by_likeness.get(&likeness).into_iter().flatten());
+            tagged.extend(to_tag(&ids).filter(|it| owners.contains(it)));
+        }
+        let salt = me.derive_key("name tags");
+        let people = tagged.into_iter().map(|id| (id, tag(&*salt, &id.0))).collect();
+        Lookalikes { people, ..Lookalikes::default() }
+    }
+}
+
+/// Whether someone is verified, and whether the user knows them.
+type PersonClaim = (bool, bool);
+/// The owners of names that look alike, each with their best claim to it.
+type ByLikeness<Id, Claim> = HashMap<String, BTreeMap<Id, Claim>>;
+
+fn members_of<'a>(
+    me: &Identity,
+    groups: &'a [Group],
+) -> impl Iterator<Item = (PersonId, &'a str, PersonClaim)> + use<'a> {
+    let me = me.id();
+    groups.iter().flat_map(move |group| {
+        group.members.iter().chain(&group.former).map(move |it| {
+            let is_known = !it.is_lost && (!group.is_request || it.id == me);
+            (it.id, it.name.as_str(), (it.verified.is_some(), is_known))
+        })
+    })
+}
+
 /// Those whose name looks like another's, but for one who has the best claim to it. So a stranger
 /// can't get anyone marked whom the user knows, nor an impostor or a lost device anyone verified.
 fn alike<'a, Id: Copy + Ord, Claim: Copy + Ord + Default>(
     named: impl Iterator<Item = (Id, &'a str, Claim)>,
 ) -> impl Iterator<Item = Id> {
-    let mut by_likeness = HashMap::<String, BTreeMap<Id, Claim>>::new();
+    by_likeness(named).into_values().flat_map(|ids| Vec::from_iter(to_tag(&ids)))
+}
+
+fn by_likeness<'a, Id: Copy + Ord, Claim: Copy + Ord + Default>(
+    named: impl Iterator<Item = (Id, &'a str, Claim)>,
+) -> ByLikeness<Id, Claim> {
+    let mut all = ByLikeness::<Id, Claim>::new();
     for (id, name, claim) in BTreeSet::from_iter(named) {
-        let best = by_likeness.entry(likeness(name)).or_default().entry(id).or_default();
+        let best = all.entry(likeness(name)).or_default().entry(id).or_default();
         *best = claim.max(*best);
     }
-    by_likeness.into_values().filter(|ids| ids.len() > 1).flat_map(|ids| {
-        let best = ids.values().copied().max().unwrap_or_default();
-        let is_shared = ids.values().filter(|&&claim| claim == best).count() > 1;
-        ids.into_iter().filter(move |&(_, claim)| claim < best || is_shared).map(|(id, _)| id)
-    })
+    all
+}
+
+/// All the owners of one likeness, but for one who has the best claim alone.
+fn to_tag<Id: Copy, Claim: Copy + Ord>(ids: &BTreeMap<Id, Claim>) -> impl Iterator<Item = Id> {
+    let best = ids.values().max();
+    let is_shared = ids.values().filter(|&claim| Some(claim) == best).count() > 1;
+    ids.iter().filter(move |&(_, claim)| Some(claim) < best || is_shared).map(|(&id, _)| id)
 }
 
 /// The same for names that a tired reader could take for each other: the skeleton of Unicode's

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     host::Nearby,
-    names::{self, Lookalikes},
+    names::{self, KnownNames, Lookalikes},
 };
 
 pub(super) fn routes() -> Routes {
@@ -159,20 +159,32 @@ pub struct LongGone {
 #[utoipa::path(get, path = "/v1/groups/{group}/long-gone", tag = "people",
     params(("group" = GroupId, Path)), responses((status = OK, body = [LongGone])))]
 async fn long_gone(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<LongGone>> {
-    Ok(Json(long_gone_from(&api, group, &api.node.read(groups::all).await?).await?))
+    long_gone_from(&api, group, &mut None).await.map(Json)
+}
+
+/// Listing all groups costs as much as they are many, so it is done once, and only if a name is to be compared.
+async fn known<'a>(
+    api: &Api,
+    names: &'a mut Option<KnownNames>,
+) -> Result<&'a KnownNames, Problem> {
+    Ok(match names {
+        Some(names) => names,
+        None => names.insert(KnownNames::of(&api.identity, &api.node.read(groups::all).await?)),
+    })
 }
 
 pub(crate) async fn long_gone_from(
     api: &Api,
     group: GroupId,
-    groups: &[Group],
+    names: &mut Option<KnownNames>,
 ) -> Result<Vec<LongGone>, Problem> {
     let people = api.node.read(move |node, _| node.long_gone(group)).await?;
     if people.is_empty() {
         return Ok(Vec::new());
     }
+    let names = known(api, names).await?;
     let named = people.iter().map(|(id, name)| (*id, name.as_str()));
-    let tags = Lookalikes::among(&api.identity, groups, named.clone());
+    let tags = names.tags(&api.identity, named.clone());
     Ok(named.map(|(id, name)| LongGone { id, name: tags.person(id, name) }).collect())
 }
 
@@ -181,18 +193,19 @@ pub(crate) async fn long_gone_from(
 #[utoipa::path(get, path = "/v1/groups/{group}/renamed", tag = "people",
     params(("group" = GroupId, Path)), responses((status = OK, body = [Renamed])))]
 async fn renamed(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<Renamed>> {
-    Ok(Json(renamed_in(&api, group, &api.node.read(groups::all).await?).await?))
+    renamed_in(&api, group, &mut None).await.map(Json)
 }
 
 pub(crate) async fn renamed_in(
     api: &Api,
     group: GroupId,
-    groups: &[Group],
+    names: &mut Option<KnownNames>,
 ) -> Result<Vec<Renamed>, Problem> {
     let mut all = api.node.read(move |node, _| node.renamed(group)).await?;
     if !all.is_empty() {
+        let names = known(api, names).await?;
         let named = all.iter().flat_map(|it| it.names.iter().map(|each| (it.person, &*each.name)));
-        let tags = Lookalikes::among(&api.identity, groups, named);
+        let tags = names.tags(&api.identity, named);
         for Renamed { person, names } in &mut all {
             names.iter_mut().for_each(|it| it.name = tags.person(*person, &it.name));
         }

@@ -10,7 +10,7 @@ use tidewater_core::{
 use super::Language;
 use crate::{
     Api, Problem,
-    names::{Lookalikes, is_direct, isolated, one_line, unfenced},
+    names::{KnownNames, Lookalikes, is_direct, isolated, one_line, unfenced},
     people::{long_gone_from, renamed_in},
 };
 
@@ -33,19 +33,26 @@ impl People {
         all: &[Group],
     ) -> Result<BTreeMap<GroupId, People>, Problem> {
         let (lookalikes, mut each) = (Lookalikes::among(&api.identity, all, []), BTreeMap::new());
+        let mut names = Some(KnownNames::of(&api.identity, all));
+        let by_id = BTreeMap::from_iter(all.iter().map(|it| (it.id, it)));
         for &id in chosen {
-            let group = all.iter().find(|it| it.id == id).ok_or(Error::UnknownGroup)?;
-            each.insert(id, People::of(api, lookalikes.label(group.clone()), all).await?);
+            let &group = by_id.get(&id).ok_or(Error::UnknownGroup)?;
+            each.insert(id, People::of(api, lookalikes.label(group.clone()), &mut names).await?);
         }
         Ok(each)
     }
 
-    async fn of(api: &Api, group: Group, all: &[Group]) -> Result<People, Problem> {
+    async fn of(
+        api: &Api,
+        group: Group,
+        names: &mut Option<KnownNames>,
+    ) -> Result<People, Problem> {
         let (id, partners) = (group.id, partners(&group));
-        let long_gone = long_gone_from(api, id, all).await?.into_iter().map(|it| (it.id, it.name));
+        let long_gone =
+            long_gone_from(api, id, names).await?.into_iter().map(|it| (it.id, it.name));
         let listed = group.members.into_iter().chain(group.former).map(|it| (it.id, it.name));
         let (present, renamed) =
-            (long_gone.chain(listed).collect(), renamed_in(api, id, all).await?);
+            (long_gone.chain(listed).collect(), renamed_in(api, id, names).await?);
         Ok(People { group: plain(&group.name), present, renamed, partners })
     }
 

@@ -81,3 +81,16 @@ fn the_work_of_an_sos_grows_no_faster_than_its_groups() {
     println!("{few:?} reads in 50 groups, and {many:?} in 200");
     assert!((0..2).all(|it| many[it] < 5 * few[it]), "{few:?} have become {many:?}");
 }
+
+#[test]
+fn a_wiped_box_gets_back_all_the_groups_that_an_officer_has_put_it_in() {
+    let mut mesh = Script::start(2);
+    mesh.enrol(0..2, 0..2);
+    for group in found(&mut mesh, 1, 0, 2300) {
+        mesh.call(0, |node, now| node.accept(now, group).is_ok());
+    }
+    mesh.wait_for(secs(60), |mesh| count(mesh, 0) == 2300);
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(90));
+    assert_eq!((count(&mesh, 0), is_warned(&mesh, 0)), (2300, false));
+}

@@ -3,7 +3,7 @@
 //! **What has been fetched outlasts a sleep**, so short wakes add up.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
@@ -63,7 +63,7 @@ impl Marks {
         self.labels.retain(|to, it| it.is_clean || !matches!(to, Addressee::Newcomer(_)));
     }
 
-    pub fn keep_only(&mut self, groups: &[GroupId]) {
+    pub fn keep_only(&mut self, groups: &BTreeSet<GroupId>) {
         self.labels.retain(|it, _| !matches!(it, Addressee::Group(id) if !groups.contains(id)));
     }
 

@@ -236,8 +236,9 @@ impl Visit {
 
     fn read_for_all(&mut self, desk: &Desk, dealings: &mut Dealings) -> Stage {
         let mut all = desk.groups();
-        dealings.left.retain(|id, _| all.contains(id));
-        dealings.marks.keep_only(&all);
+        let known = std::collections::BTreeSet::from_iter(all.iter().copied());
+        dealings.left.retain(|id, _| known.contains(id));
+        dealings.marks.keep_only(&known);
         let shared = desk.groups.iter().filter(|it| it.seats(self.carrier));
         let fellows = shared.flat_map(|it| it.members().iter().copied()).collect();
         all.retain(|&id| {
