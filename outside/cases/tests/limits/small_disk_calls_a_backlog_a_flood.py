@@ -1,5 +1,5 @@
-"""I1042. A member with 600 MB free is off while a dispatcher writes 3,500 long messages, which are saved. When it is back
-only the dispatcher is in reach. It must get them all, and blame nobody. Control: it has 4 GB."""
+"""I1042. A member with 600 MB free is off while a dispatcher writes 3,500 long messages, which are saved.
+When it is back only the dispatcher is in reach. It must get them all, and blame nobody. Control: it has 4 GB."""
 
 import os
 import time
