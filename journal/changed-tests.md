@@ -1785,6 +1785,7 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 |---|---|---|
 | `sos::a_call_that_crossed_its_callers_removal_…` | It demanded that nobody have the call. Now all must have it, confirmed, once its caller is back | The old demand was I1136. The next call must now be the only one at every member, and not at one |
 | `sos::a_call_that_nobody_has_heard_…`, with a removal | The others must show it as unconfirmed, where they had to lack it | The same. The caller's part is unchanged |
+| `sos_groups_swarm`'s `closings` | It also counts a node's own sealed closing, and one that has expired from its log | In seeds 716 and 1021 a reader rightly hid a call for such a closing in another group. The same list says what a node and its caller must *not* show, so those demands have grown |
 | `sos_swarm`'s `half_erased` | It also sees a message that only its sender has yet to erase | Its sender's log has no epoch beside it, so seed 75 was judged 20 s too soon. Such a call is only put off, as the others are |
 
 ## With one word on each group

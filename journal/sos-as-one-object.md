@@ -32,6 +32,7 @@ A new random tester, `sos_groups_swarm`, has callers in three groups among resto
 
 - The node stopped looking when its only open call was in a request, and a request can become the user's own group with no news. Two directed tests showed it.
 - Seed 10 lost a position that waited for its minute, to a kill before a lazy sync. It is now synced at once.
+- Of the seeds 400 to 2399, two failed. Both were the judge's: it overlooked a closing that the reader had sent itself, or that had expired.
 - Resending was held to once a minute from the first sending. On real processes a position that lost to a lost life's serial then took 65 s to win. Only repeats are held now.
 
 ## Cost

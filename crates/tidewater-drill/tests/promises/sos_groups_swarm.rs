@@ -52,6 +52,8 @@ struct Run {
     keys: BTreeMap<(NodeIndex, String), MessageId>,
     /// Those that anyone has been asked to close.
     ever_closed: BTreeSet<MessageId>,
+    /// The closings that each node's disk has had, and may since have let expire.
+    had: BTreeMap<NodeIndex, BTreeSet<MessageId>>,
     faults: Vec<String>,
 }
 
@@ -61,11 +63,22 @@ impl Run {
         let groups = Vec::from_iter(BASES.map(|it| mesh.create_group([it, CALLERS.start + it])));
         let may_expire = seed % 3 == 2;
         may_expire.then(|| keep(&mut mesh, 0, groups[0], Some(KEEP_S)));
-        let (rng, (story, said, keys, ever_closed, faults)) =
+        let (rng, (story, said, keys, ever_closed, had, faults)) =
             (Rng::with_seed(seed), Default::default());
         let is_split = false;
-        let mut run =
-            Run { mesh, groups, rng, may_expire, is_split, story, said, keys, ever_closed, faults };
+        let mut run = Run {
+            mesh,
+            groups,
+            rng,
+            may_expire,
+            is_split,
+            story,
+            said,
+            keys,
+            ever_closed,
+            had,
+            faults,
+        };
         (0..3).for_each(|_| _ = run.add());
         run.pass(30);
         CALLERS.for_each(|it| run.mesh.inflict(it, NodeFault::Backup));
@@ -94,7 +107,14 @@ impl Run {
 
     /// Users accept whatever they are invited to.
     fn pass(&mut self, seconds: u64) {
-        self.mesh.run_for(secs(seconds) + secs(1) / 100);
+        // No closing comes and expires between two looks.
+        for from in (0..seconds).step_by(KEEP_S as usize / 2) {
+            for at in (0..CALLERS.end).filter(|_| self.may_expire) {
+                self.had.insert(at, self.closings(at));
+            }
+            self.mesh.run_for(secs((seconds - from).min(KEEP_S / 2)));
+        }
+        self.mesh.run_for(secs(1) / 100);
         for (at, &group) in
             (0..CALLERS.end).flat_map(|at| self.groups.iter().map(move |it| (at, it)))
         {
@@ -182,6 +202,7 @@ impl Run {
         self.mesh.inflict(node, clock);
         self.mesh.restart(node, fault);
         self.said.remove(&node);
+        self.had.remove(&node);
         Some(format!("{node} suffers a {fault:?} with {clock:?}; {split:?}"))
     }
 
@@ -217,14 +238,24 @@ impl Run {
         all.into_iter().map(|it| it.1).collect()
     }
 
-    /// The calls of which a node's log has a sealed closing with no mark.
+    /// The calls of which a node's log has a sealed closing with no mark, or had one until it expired.
     fn closings(&self, at: NodeIndex) -> BTreeSet<MessageId> {
-        let mut all = BTreeMap::new();
+        let (mut all, mut sealed) = (BTreeMap::new(), BTreeSet::new());
         for what in self.groups.iter().flat_map(|&it| self.mesh.events(at, it)) {
             all.extend(what.latest_message().map(|it| (it.id, it.clone())));
+            // Its sender's log has a message's epoch only in its delivery.
+            if let Happening::Delivery(it) = what {
+                sealed.extend(it.epoch.map(|_| it.id));
+            }
         }
-        let counted = all.values().filter(|it| it.epoch.is_some() && !it.after_removal);
-        counted.filter_map(|it| it.sos()).filter(|it| it.step.closes()).map(|it| it.id).collect()
+        let mut closed = self.had.get(&at).cloned().unwrap_or_default();
+        let closings =
+            all.values().filter_map(|it| Some((it, it.sos().filter(|it| it.step.closes())?.id)));
+        let (marked, counted): (Vec<_>, Vec<_>) = closings.partition(|it| it.0.after_removal);
+        closed.retain(|&id| marked.iter().all(|it| it.1 != id));
+        let counted = counted.iter().filter(|it| it.0.epoch.is_some() || sealed.contains(&it.0.id));
+        closed.extend(counted.map(|it| it.1));
+        closed
     }
 
     fn sent(&self) -> usize {
