@@ -28,11 +28,12 @@ The seat may have been the user's before the block, or the block lifted since.
 | Make a request of each seat that names an earlier card | Built. In 7 of the swarm's first 100 stories a blocked person's waiting invitation appeared after the loss |
 | **Hide it if a copy has the word on all groups, else make a request** | Chosen. Nothing is left or erased, and to lift the block shows it as a request |
 
-A first version vouched for a colleague's seat before the blocks were back, and so let a blocked one in for good (seeds 16 and 158). That now waits for a copy.
+A first version vouched for a colleague's seat before the blocks were back, and so let a blocked one in for good (seeds 16 and 158). A second waited for one copy, but the blocked person's own is from before the block (799). Now a seat from before the loss is the user's only for now, until its doubt has ended.
 
 ## A leave that comes back
 
 To sign it anew would be to leave unasked, and could put out guests. To replay it at any time would throw out someone who has since worked there for days. So it is replayed only if its copy comes during the doubt. Otherwise the group is a request, until one tap.
+A first version then forgot that the seat had been deleted, and an older copy made it the user's again (375).
 
 ## Pacing
 
@@ -40,5 +41,10 @@ Retries had waited as long as the last copies took at 5 bytes a second, which is
 
 ## Random stories
 
-`consent_swarm` runs each story twice, with lost disks and with restarts in their place, and compares the groups, members, messages and blocks. It allows two differences: a group that no other member has may be gone, and an invitation that a recalled block has hidden stands, and is heard if the block is lifted.
-It found I1013 and I1014.
+`consent_swarm` runs each story twice, with lost disks and with restarts in their place, and compares the groups, members, messages and blocks. It allows these differences:
+
+- A group that no other member has may be gone, and so may a text that only someone who is out for cause has.
+- A group's last member may be asked about a leave, and after a second loss the user may be asked about a group whose seat has ended.
+- An invitation from someone blocked may stand, hidden or as a request. It is not compared once a recalled block has been lifted.
+
+It found I1013 and I1014, and faults of this design's first versions, whose seeds it keeps. One was a deletion at generation 0, which did not overrule a fallen seat of generation 1 (671, 912).

@@ -13,8 +13,8 @@ type ReadMarks = Vec<([u8; 6], (u64, u64))>;
 type Notes = (Option<u32>, Option<u32>, ReadMarks, u64);
 /// A deleted seat's generation, state, join and inviter; and whether another invitation has been heard since.
 type Dismissal = (Option<(u32, u32, [u8; 20], [u8; 32])>, bool);
-/// A stamp, a generation, the start of a join, whether it is deleted, and whether that is over.
-type GivenUp = (u64, u32, Option<[u8; 6]>, bool, bool);
+/// A stamp, a generation, the start of a join, the highest generation, whether it is deleted, and whether that is over.
+type GivenUp = (u64, u32, Option<[u8; 6]>, u32, bool, bool);
 /// The generations that are accepted and vouched for, what is given up and declined, and a stamp.
 type Word = (Option<u32>, Option<u32>, Option<GivenUp>, Option<(u32, u32)>, u64);
 
@@ -49,14 +49,15 @@ fn word(
     let (accepted, deleted, stamp) = notes.map_or((None, None, 0), |it| (it.0, it.1, it.3));
     let here = dismissal.and_then(|&(seat, is_over)| {
         seat.map(|(generation, _, join, _)| {
-            (0, generation, Some(codec::prefix(&join)), true, is_over)
+            (0, generation, Some(codec::prefix(&join)), generation, true, is_over)
         })
     });
-    let noted = deleted.map(|generation| (0, generation, None, true, accepted > deleted));
+    let noted =
+        deleted.map(|generation| (0, generation, None, generation, true, accepted > deleted));
     let given_up = here.max(noted);
     let is_later = |&seat: &u32| given_up.is_none_or(|it| it.1 < seat);
     // A seat that fell has the generation of the next.
-    let touched = touched.filter(|seat| is_later(seat) || here.is_some_and(|it| it.4));
+    let touched = touched.filter(|seat| is_later(seat) || here.is_some_and(|it| it.5));
     (touched.max(accepted.filter(is_later)), vouched.filter(is_later), given_up, None, stamp)
 }
 

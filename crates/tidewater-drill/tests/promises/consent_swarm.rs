@@ -27,6 +27,10 @@ const SHIFTS: [[NodeIndex; 2]; 2] = [[1, 2], [3, 4]];
 /// These invite the user, are blocked and removed, and go off. The first is in the base too.
 const OTHERS: [NodeIndex; 3] = [5, 6, 7];
 const NODES: NodeIndex = 8;
+/// Each of these has shown a bug.
+const KEPT_SEEDS: [u64; 13] = [33, 46, 70, 83, 158, 375, 490, 671, 734, 799, 831, 912, 1086];
+/// Only the user and someone who is out for cause have this text, so it is never saved.
+const IN_VAIN: &str = "in vain";
 
 /// What happens in one group. A deed that makes no sense there is skipped.
 #[derive(Clone, Copy, Debug)]
@@ -144,14 +148,14 @@ impl Story {
         });
     }
 
-    fn invite(&mut self, by: NodeIndex, group: GroupId) {
+    fn invite(&mut self, by: NodeIndex, group: GroupId, text: &str) {
         let (cards, inviter) = ([self.mesh.card(USER)], self.mesh.person(by));
         if self.blocked().contains(&inviter) && !self.is_member(USER, group) {
             self.barred.push((group, inviter));
         }
         _ = self.mesh.call(by, |node, now| node.add(now, group, &cards));
         self.count += 1;
-        self.send(by, group, format!("welcome {}", self.count));
+        self.send(by, group, format!("{text} {}", self.count));
     }
 
     fn delete(&mut self, group: GroupId) {
@@ -167,11 +171,11 @@ impl Story {
         eprintln!("{deed:?} in group {at}, with {other} of {members:?}, {coin}");
         self.count += 1;
         match deed {
-            Deed::Invite => self.invite(other, group),
+            Deed::Invite => self.invite(other, group, "welcome"),
             Deed::InviteInVain(declines) if other != next && self.is_member(next, group) => {
                 let rest = (1..NODES).filter(|&it| it != other);
                 self.mesh.partition([[USER, other].into(), NodeSet::from_iter(rest)]);
-                self.invite(other, group);
+                self.invite(other, group, IN_VAIN);
                 self.remove(next, group, other, true);
                 self.mesh.run_for(secs(10));
                 declines.then(|| self.delete(group));
@@ -227,7 +231,7 @@ impl Story {
     fn round(&mut self, fault: NodeFault) -> (Vec<PersonId>, Vec<Outcome>) {
         for at in 0..self.groups.len() {
             let (group, inviter) = (self.groups[at].0, self.groups[at].1[0]);
-            self.rng.bool().then(|| self.invite(inviter, group));
+            self.rng.bool().then(|| self.invite(inviter, group, "welcome"));
         }
         self.mesh.run_for(secs(10));
         for _ in 0..self.rng.usize(4..16) {
@@ -271,6 +275,42 @@ impl Story {
     }
 }
 
+fn compare(found: &Outcome, expected: &Outcome, is_second_loss: bool, story: &str) {
+    assert!(found.readers.iter().all(|it| expected.readers.contains(it)), "a leak at {story}");
+    assert_eq!(found.seated_at, expected.seated_at, "a leave is made or undone at {story}");
+    // A group's last member has nobody to wait for, so its leave may come back late. The user is then asked.
+    if found.listed == Some((true, true)) && !found.is_shared {
+        return assert!(expected.listed != Some((false, true)), "it is a request again at {story}");
+    }
+    assert!(found.texts.is_subset(&expected.texts), "a deletion is undone at {story}");
+    let is_gone = found.listed.is_none() && !expected.is_shared;
+    // A seat that has ended before all its members were heard was the user's only for that time.
+    let is_asked = (found.listed, expected.listed) == (Some((true, false)), Some((false, false)))
+        && is_second_loss;
+    assert!(found.listed == expected.listed || is_gone || is_asked, "consent differs at {story}");
+    let is_whole = expected.texts.difference(&found.texts).all(|it| it.starts_with(IN_VAIN));
+    assert!(
+        is_whole && found.readers == expected.readers || !expected.is_shared,
+        "something is lost at {story}"
+    );
+}
+
+/// A block that has come back declines no seat that a lost disk may have had. It hides that, or makes a request of it.
+/// Nothing is compared once the user has lifted such a block, which lets the invitation be heard.
+fn compare_barred(found: &Outcome, expected: &Outcome, is_second_loss: bool, story: &str) {
+    let is_own = |it: &Outcome| it.listed == Some((false, true));
+    if is_own(expected) {
+        return compare(found, expected, is_second_loss, story);
+    }
+    assert!(!is_own(found) && found.readers.is_empty(), "a block is undone at {story}");
+    let is_request = found.listed.is_some_and(|it| it.0);
+    // After the first, they may have been given as a request's.
+    assert!(
+        is_request || is_second_loss || found.texts.is_subset(&expected.texts),
+        "its texts are given at {story}"
+    );
+}
+
 fn run(seed: u64) {
     let [mut spared, mut struck] = [seed; 2].map(Story::new);
     let mut faults = Rng::with_seed(!seed);
@@ -281,32 +321,14 @@ fn run(seed: u64) {
             struck.round(if faults.bool() { NodeFault::Wipe } else { NodeFault::Restore });
         assert_eq!(recalled, blocked, "seed {seed}: the blocks differ");
         for (at, (found, expected)) in found.iter().zip(&expected).enumerate() {
-            // A block that has come back only hides an invitation, which is heard if the user then lifts it.
-            let barred = spared
-                .barred
-                .iter()
-                .filter(|it| spared.groups.get(at).is_some_and(|group| group.0 == it.0));
-            let (still, lifted): (Vec<_>, Vec<&(_, _)>) =
-                barred.partition(|it| blocked.contains(&it.1));
-            if !lifted.is_empty() && round > 0 {
-                continue;
-            }
             let story = format!("seed {seed}, group {at}: {found:?}, and not {expected:?}");
-            assert!(
-                found.readers.iter().all(|it| expected.readers.contains(it)),
-                "a leak at {story}"
-            );
-            assert!(
-                found.seated_at == expected.seated_at
-                    || !still.is_empty() && expected.seated_at.is_empty(),
-                "a leave is made or undone at {story}"
-            );
-            assert!(found.texts.is_subset(&expected.texts), "a deletion is undone at {story}");
-            assert!(
-                found.listed == expected.listed || found.listed.is_none() && !expected.is_shared,
-                "consent differs at {story}"
-            );
-            assert!(found == expected || !expected.is_shared, "something is lost at {story}");
+            let id = spared.groups.get(at).map(|it| it.0);
+            let barred = Vec::from_iter(spared.barred.iter().filter(|it| Some(it.0) == id));
+            if barred.is_empty() {
+                compare(found, expected, round > 0, &story);
+            } else if round == 0 || barred.iter().all(|it| blocked.contains(&it.1)) {
+                compare_barred(found, expected, round > 0, &story);
+            }
         }
         // A group that nobody else was in may have gone with the disk, and the stories then part.
         if found != expected {
@@ -317,9 +339,10 @@ fn run(seed: u64) {
 
 #[test_case::test_matrix([0, 1, 2, 3])]
 fn what_comes_back_after_a_lost_disk_is_what_was_there(part: usize) {
-    let seeds = std::env::var("CONSENT_SEEDS").unwrap_or("0..16".into());
+    let seeds = std::env::var("CONSENT_SEEDS").unwrap_or("0..32".into());
     let (first, end) = seeds.split_once("..").expect("a range");
-    let seeds = (first.parse().unwrap()..end.parse().unwrap()).skip(part).step_by(4);
+    let seeds =
+        (first.parse().unwrap()..end.parse().unwrap()).chain(KEPT_SEEDS).skip(part).step_by(4);
     let failed = Vec::from_iter(seeds.filter(|&it| std::panic::catch_unwind(|| run(it)).is_err()));
     assert_eq!(failed, [0u64; 0], "these seeds have failed");
 }

@@ -29,6 +29,8 @@ pub struct GivenUp {
     pub generation: u32,
     /// so it is named by the start of its join too. Releases up to 0.4.0 kept none.
     pub join: Option<[u8; 6]>,
+    /// The highest generation that had been the user's by then. That is another if a later seat had fallen.
+    pub highest: u32,
     /// Whether the group was deleted with it.
     pub is_deleted: bool,
     /// Whether the user has been invited since the deletion, or has had a seat as their own since.
@@ -62,7 +64,7 @@ impl Word {
 
     /// Whether a seat of this generation can only have come after the one that was given up.
     pub fn is_later(&self, generation: u32) -> bool {
-        self.given_up.is_none_or(|it| it.generation < generation)
+        self.given_up.is_none_or(|it| it.highest < generation)
     }
 
     /// The user leaves a seat, or deletes the group in it. That ends all that they had said of the group.
@@ -70,10 +72,15 @@ impl Word {
         let last = self.given_up.map(|it| Block { stamp: it.stamp, ..Block::default() });
         let (stamp, join) =
             (Block::stamp_after(last.as_ref(), unix_s), Some(codec::prefix(&join.0)));
+        let highest = self
+            .own_seat()
+            .max(self.given_up.map(|it| it.highest))
+            .map_or(generation, |it| it.max(generation));
         if is_deleted {
             *self = Word::default();
         }
-        self.given_up = Some(GivenUp { stamp, generation, join, is_deleted, is_over: false });
+        self.given_up =
+            Some(GivenUp { stamp, generation, join, highest, is_deleted, is_over: false });
     }
 
     /// Both words together, in whichever order they come. One that knows of a later deletion overrules the
@@ -82,7 +89,9 @@ impl Word {
         let (earlier, later) =
             if self.given_up < other.given_up { (self, other) } else { (other, self) };
         let act = |it: Word| it.given_up.map(|it| GivenUp { is_over: false, ..it });
-        let holds = |&seat: &u32| act(earlier) == act(later) || later.deleted_seat() < Some(seat);
+        let holds = |&seat: &u32| {
+            act(earlier) == act(later) || later.deleted_seat().is_none() || later.is_later(seat)
+        };
         Word {
             accepted: later.accepted.max(earlier.accepted.filter(holds)),
             vouched: later.vouched.max(earlier.vouched.filter(holds)),
@@ -106,6 +115,14 @@ mod tests {
         for (earlier, later) in [(before, deleted), (deleted, after), (before, after)] {
             assert_eq!([earlier.merge(later), later.merge(earlier)], [later; 2]);
         }
+    }
+
+    #[test]
+    fn a_deletion_overrules_a_later_seat_that_had_fallen() {
+        let before = Word { vouched: Some(1), ..Word::default() };
+        let mut deleted = before;
+        deleted.give_up(9, (0, UpdateId([1; _])), true);
+        assert_eq!(deleted.merge(before), deleted);
     }
 
     #[test]

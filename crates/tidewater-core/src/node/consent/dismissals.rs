@@ -203,7 +203,7 @@ impl Consent {
     }
 
     /// Repeats a deletion that a lost disk has made, once that very seat has ended. One that still stands when all have
-    /// been heard is the user's to decide anew, so its end erases nothing.
+    /// been heard is the user's to decide anew, so nobody else's ending it erases anything.
     pub(super) fn delete_again(&mut self, cx: &mut Context, group: &Group) {
         let word = self.word(group.id());
         if !word.is_deleted() || self.dismissals.covers(cx.me, group) {
@@ -215,12 +215,20 @@ impl Consent {
             word.deleted_seat() >= Some(next)
         });
         let is_named = self.is_given_up(group);
-        if !group.seats(cx.me) && (is_named || is_earlier) {
+        let asked_key = Key::of(Table::Told, group.id()).and("asked again");
+        let has_left = || self.generation(group).is_some_and(|it| group.has_left(cx.me, it));
+        if !group.seats(cx.me)
+            && (is_named || is_earlier)
+            && (!cx.records.has(&asked_key) || has_left())
+        {
+            cx.records.delete(&asked_key);
             self.dismissals.begin(cx, group);
-        } else if !group.is_listening(cx) && is_named {
-            self.give_up(cx, group, false);
         } else if !group.is_listening(cx) && !self.hides(group) {
-            self.end_deletion(cx, group.id());
+            if !(is_named && group.seats(cx.me)) {
+                self.end_deletion(cx, group.id());
+            } else if !cx.records.has(&asked_key) {
+                cx.records.put(&asked_key, &true);
+            }
         }
     }
 

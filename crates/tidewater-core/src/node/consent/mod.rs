@@ -44,9 +44,6 @@ pub struct Consent {
     /// The greatest change of those since the settings backup last asked.
     change: Option<Change>,
     pub blocks: Blocks,
-    /// Whether a copy or the user has spoken of those in this run. Until then, a group that is coming back after a lost disk may be
-    /// a blocked colleague's, and is the user's only for now.
-    pub knows_blocks: bool,
     dismissals: Dismissals,
     /// How many of [`Context::images_found`] it has acted on.
     images_found: u32,
@@ -68,7 +65,6 @@ impl Consent {
             card: cx.own.profile().card,
             words: cx.records.scan(&words_key(), usize::MAX).into_iter().collect(),
             change: None,
-            knows_blocks: false,
             blocks: Blocks::load(&cx.records),
             dismissals: Dismissals::load(&cx.records),
             images_found: 0,
@@ -90,8 +86,11 @@ impl Consent {
     /// Whether the client is to know nothing of this group. What the user had in an earlier seat is theirs to delete.
     pub fn hides(&self, group: &Group) -> bool {
         self.is_unwanted(group)
-            || self.blocked_inviter(group).is_some_and(|it| self.blocks.hides(it))
-                && self.word_on(group).own_seat().is_none()
+            || self.is_under_recalled_block(group) && self.word_on(group).own_seat().is_none()
+    }
+
+    fn is_under_recalled_block(&self, group: &Group) -> bool {
+        self.blocked_inviter(group).is_some_and(|it| self.blocks.hides(it))
     }
 
     /// Whether it is to be left and erased too, as it is not for a block that has only been recalled.
@@ -118,7 +117,8 @@ impl Consent {
         let (word, seat) = (self.word_on(group), self.generation(group));
         word.own_seat().is_some_and(|it| Some(it) < seat)
             && (word.declined.map(|it| it.0) == seat && !group.seats(self.me)
-                || self.declines(group))
+                || self.declines(group)
+                || self.is_under_recalled_block(group))
     }
 
     /// Whether an epoch is of a seat that is the user's, in a group whose later seats have been declined.
@@ -138,8 +138,18 @@ impl Consent {
 
     /// Whether it would be a request, if its seat were heard of only now.
     fn lacks_colleague(&self, cx: &Context, groups: &Groups, group: &Group) -> bool {
+        self.lacks_colleague_in(cx, groups.iter(), group)
+    }
+
+    /// The same, if the user had no other groups than these.
+    fn lacks_colleague_in<'a>(
+        &self,
+        cx: &Context,
+        others: impl Iterator<Item = &'a Group>,
+        group: &Group,
+    ) -> bool {
         let is_colleague = |person| {
-            let mut shared = groups.iter().filter(|it| it.seats(person) && it.seats(self.me));
+            let mut shared = others.filter(|it| it.seats(person) && it.seats(self.me));
             person == self.me
                 || group.card_of(person).is_some_and(|it| cx.verified(&it.profile).is_some())
                 || shared.any(|it| self.is_accepted(it) && !self.hides(it))
@@ -232,6 +242,7 @@ impl Consent {
         let was_own = || {
             let word = self.word(id);
             word.own_seat().is_some()
+                || replay::is_due(records, id)
                 || word.given_up.is_none()
                     && !is_dismissed
                     && !papers::members_of(records, id).is_empty()
@@ -290,12 +301,10 @@ impl Consent {
         let Ok(group) = groups.get(id) else { return };
         self.delete_again(cx, group);
         let (is_own, seat) = (self.is_own(cx, groups, group), self.generation(group));
-        let is_coming_back =
-            || group.is_in_doubt() || cx.lives.has_lost_one() && !group.seats(cx.me);
         let (mut word, mut change) = (self.word_on(group), None);
         if self.has_declined_seat(group) {
             word.declined = seat.zip(self.declined_since(&cx.records, group));
-        } else if is_own && word.own_seat() < seat && (self.knows_blocks || !is_coming_back()) {
+        } else if is_own && word.own_seat() < seat && !self.is_provisional(cx, groups, group) {
             (word.vouched, change) = (seat, Some(Change::Vouched));
         }
         self.put(cx, id, Word { stamp: cx.unix_s, ..word }, change);
@@ -309,7 +318,34 @@ impl Consent {
         }
     }
 
-    /// The same for those in which this node's seat has just changed.
+    /// Whether it is the user's only for now, after a lost disk: its inviter's block, or their removal from the group
+    /// that makes them a colleague, may have yet to come back.
+    fn is_provisional(&self, cx: &Context, groups: &Groups, group: &Group) -> bool {
+        let is_coming_back = group.is_in_doubt() || !group.seats(self.me);
+        let firm = groups.iter().filter(|it| !it.is_in_doubt());
+        cx.lives.has_lost_one()
+            && (is_coming_back || self.lacks_colleague_in(cx, firm, group))
+            && !group.was_invited_by_card(self.me, self.card)
+    }
+
+    /// The user is about to block someone, which changes nothing in the groups that are theirs just now.
+    pub fn vouch_for_all(&mut self, cx: &mut Context, groups: &Groups) {
+        for group in groups.iter().filter(|it| !it.is_pending_group()) {
+            if self.is_own(cx, groups, group)
+                && !self.has_own_seat(group)
+                && !self.has_declined_seat(group)
+            {
+                let word = Word {
+                    vouched: self.generation(group),
+                    stamp: cx.unix_s,
+                    ..self.word_on(group)
+                };
+                self.put(cx, group.id(), word, Some(Change::Vouched));
+            }
+        }
+    }
+
+    /// [Follows](Consent::follow) the groups in which this node's seat has just changed.
     pub fn follow_new_seats(&mut self, cx: &mut Context, groups: &mut Groups) {
         groups.take_reseated().into_iter().for_each(|id| self.follow(cx, groups, id));
     }

@@ -309,7 +309,6 @@ impl SettingsBackups {
                 recall_past(cx, groups, consent, past);
                 self.witnesses.insert(peer);
                 self.hand_on(cx, groups, consent);
-                consent.knows_blocks = true;
                 consent.follow_all(cx, groups);
                 cx.backup_holders.on_copy(&mut cx.records, cx.own.profile().card, peer);
                 groups.settle_woken(cx);

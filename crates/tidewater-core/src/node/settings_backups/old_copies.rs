@@ -42,8 +42,14 @@ pub fn open(identity: &Identity, copy: &Bytes) -> Option<Contents> {
 fn word(&(accepted, deleted, _, stamp): &OldNotes) -> Word {
     let accepted = accepted.filter(|&it| Some(it) > deleted);
     let is_over = accepted.is_some();
-    let given_up =
-        |generation| GivenUp { stamp: 0, generation, join: None, is_deleted: true, is_over };
+    let given_up = |generation| GivenUp {
+        stamp: 0,
+        generation,
+        join: None,
+        highest: generation,
+        is_deleted: true,
+        is_over,
+    };
     Word { accepted, given_up: deleted.map(given_up), stamp, ..Word::default() }
 }
 
