@@ -17,6 +17,7 @@ There were also two tests of a name. `key` ignores capitals and spaces. `likenes
 
 To ask about every blank would have put a question to each sheet in which one person has no team. So it asks only if some text mostly stands above a blank, and never on two rows running.
 A first form took a column whose people all had blanks for one of ticks, and so missed teams that stand on rows of their own.
+Another took any unheaded column beside "Name" for last names, and made "Ana diabetic". It now needs a name on every row.
 
 ## Names
 

@@ -16,7 +16,7 @@ A call sign of one character counts unless several people have it. A 1 is a tick
 
 ## Cost
 
-None measured. Under a mere "Team", a 0 still means no team, as a formula gives for an empty cell.
+A 0 among numbered teams or camps takes a question, since a formula gives that for an empty cell.
 
 ## Test
 

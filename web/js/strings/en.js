@@ -1179,6 +1179,7 @@ export default {
     doubts: {
       as_above: (column) =>
         `Under ${column}, does an empty cell mean the same as the one above it?`,
+      zero: (column) => `Under ${column}, is 0 the number of a team or camp?`,
       team_titles: (titles) => `Do these titles name the team of the people below them? ${titles}`,
       camp_titles: (titles) => `Do these titles name the camp of the people below them? ${titles}`,
       several_groups: (cell) => `Is ${cell} more than one team or camp?`,

@@ -1200,6 +1200,7 @@ export default {
     questions: "Preguntas",
     doubts: {
       as_above: (column) => `En ${column}, ¿una celda vacía significa lo mismo que la de arriba?`,
+      zero: (column) => `En ${column}, ¿0 es el número de un equipo o campamento?`,
       team_titles: (titles) =>
         `¿Estos títulos indican el equipo de quienes están debajo? ${titles}`,
       camp_titles: (titles) =>

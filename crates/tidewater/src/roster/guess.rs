@@ -99,10 +99,11 @@ fn has_one_of(words: &[String], list: &str) -> bool {
 fn heading(cell: &str) -> Option<Option<Purpose>> {
     let words = Some(words(cell)).filter(|it| it.len() <= MOST_HEADING_WORDS)?;
     let said = HEADINGS.iter().find(|it| has_one_of(&words, it.1)).map(|it| it.0);
-    let is_only = |list| has_one_of(&words, list) && has_only(&words, &[list]);
+    let long = Vec::from_iter(words.iter().filter(|it| it.chars().count() > 1).cloned());
+    let is_only = |list| has_one_of(&long, list) && has_only(&long, &[list]);
     match said {
         Some(None | Some(Purpose::CallSign | Purpose::Lead)) => said,
-        _ if is_only(RANKS) && (words != ["chef"]) => Some(Some(Purpose::Lead)),
+        _ if is_only(RANKS) && long != ["chef"] => Some(Some(Purpose::Lead)),
         _ if is_only(GROUPS) => Some(Some(Purpose::Team)),
         _ if has_one_of(&words, GROUPS) && said == Some(Some(Purpose::Name)) => None,
         _ => said,
@@ -118,7 +119,7 @@ fn has_only(words: &[String], lists: &[&str]) -> bool {
 
 /// Whether a heading may itself be a group's name, as "Boat team" may and "Camp" may not.
 pub fn may_name_a_group(heading: &str) -> bool {
-    !has_only(&words(heading), &[])
+    heading.contains(char::is_numeric) || !has_only(&words(heading), &[])
 }
 
 /// How much a row looks like the headings. A person's row may name a team and a camp too, but has no "Name".
@@ -192,12 +193,18 @@ pub fn purposes(headings: &Row, rows: &[Row], width: usize) -> Vec<Option<Purpos
     {
         purposes[at] = Some(Purpose::Name);
     }
-    // "Name" may be merged over the first and the last.
+    // "Name" may be merged over the first and the last. Remarks beside the names are on some rows only.
+    let all_have_names = |at: usize| {
+        let is_name =
+            |cell: &str| cell.contains(|it: char| it.is_alphabetic() && !it.is_lowercase());
+        rows.iter().all(|it| it.texts().len() == 1 || is_name(it.cell(at)))
+    };
     if !purposes.contains(&Some(Purpose::LastName))
         && let Some(first) = purposes.iter().position(|&it| it == Some(Purpose::Name))
         && purposes.get(first + 1) == Some(&None)
         && !headings.cell(first).is_empty()
-        && ["", headings.cell(first)].contains(&headings.cell(first + 1))
+        && (headings.cell(first + 1) == headings.cell(first)
+            || headings.cell(first + 1).is_empty() && all_have_names(first + 1))
         && 2 * rows.iter().filter(|it| it.cell(first).contains(' ')).count() < rows.len()
         && 2 * variety(first + 1) > variety(first)
     {

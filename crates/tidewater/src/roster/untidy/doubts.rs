@@ -12,6 +12,8 @@ use crate::roster::some_of;
 pub enum Matter {
     /// The blanks of this column stand for the cell above.
     AsAbove,
+    /// A 0 in this column is a number like the others, and not what a formula gives for nothing.
+    Zero,
     /// These titles name the team of the people below them,
     TeamTitles,
     /// or their camp.
@@ -75,6 +77,7 @@ impl fmt::Display for Doubt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let question = match self.matter {
             Matter::AsAbove => "this column's empty cells stand for the one above",
+            Matter::Zero => "a 0 in this column is a group",
             Matter::TeamTitles => "these titles are teams",
             Matter::CampTitles => "these titles are camps",
             Matter::SeveralGroups => "this is several groups",

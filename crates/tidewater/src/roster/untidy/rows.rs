@@ -41,6 +41,8 @@ pub struct Sheet<'a> {
     shared_signs: BTreeSet<String>,
     /// The columns of teams or camps that have only ticks and blanks.
     ticked: Vec<usize>,
+    /// Those in which 0 is a team's or a camp's number.
+    from_zero: Vec<usize>,
     /// Those that only number the rows.
     counters: Vec<usize>,
 }
@@ -60,7 +62,7 @@ impl<'a> Sheet<'a> {
             use Purpose::{CallSign, LastName, Name};
             matches!(purposes[at], Some(Name | LastName | CallSign))
         });
-        let (omissions, named_leads, shared_signs, ticked) = Default::default();
+        let (omissions, named_leads, shared_signs, ticked, from_zero) = Default::default();
         let mut sheet = Sheet {
             headings,
             rows,
@@ -69,6 +71,7 @@ impl<'a> Sheet<'a> {
             named_leads,
             shared_signs,
             ticked,
+            from_zero,
             counters,
         };
         let omission = |(at, row): (usize, &Row)| Some((row.number, sheet.omission(at)?));
@@ -80,6 +83,8 @@ impl<'a> Sheet<'a> {
         let places = sheet.columns(Purpose::Team).chain(sheet.columns(Purpose::Camp));
         sheet.ticked = places.filter(|&at| sheet.has_ticks(at)).collect();
         [Purpose::Team, Purpose::Camp].into_iter().for_each(|it| sheet.fill_blanks(it, doubts));
+        let places = sheet.columns(Purpose::Team).chain(sheet.columns(Purpose::Camp));
+        sheet.from_zero = places.filter(|&at| sheet.counts_from_zero(at, doubts)).collect();
         sheet
     }
 
@@ -112,12 +117,26 @@ impl<'a> Sheet<'a> {
         cells.peek().is_some() && cells.all(|it| is_filler(it) && (may_be_one || it != "1"))
     }
 
+    fn counts_from_zero(&self, at: usize, doubts: &mut Doubts) -> bool {
+        let number = |row: &Row| Some((row.number, row.cell(at).parse::<u32>().ok()?));
+        let (zeros, others): (Vec<_>, Vec<_>) =
+            self.people().filter_map(number).partition(|it| it.1 == 0);
+        let rows = Vec::from_iter(zeros.into_iter().map(|it| it.0));
+        let is_in_doubt = !self.ticked.contains(&at) && !rows.is_empty() && !others.is_empty();
+        is_in_doubt && doubts.ask(Matter::Zero, vec![self.title(at)], rows)
+    }
+
+    /// What a question calls a column.
+    fn title(&self, column: usize) -> String {
+        let heading = self.headings.cell(column);
+        if heading.is_empty() { letters(column) } else { heading.to_owned() }
+    }
+
     /// Asks about the first column of a purpose. A further one is mostly blank anyway.
     fn fill_blanks(&mut self, purpose: Purpose, doubts: &mut Doubts) {
         let Some(at) = self.columns(purpose).next().filter(|it| !self.ticked.contains(it)) else {
             return;
         };
-        let heading = self.headings.cell(at);
         // A row with nothing but a team may stand above that team's people.
         let counts = |row: &&Row| match self.omissions.get(&row.number) {
             Some(Omission::Title) => row.texts().len() == 1 && !row.cell(at).is_empty(),
@@ -126,9 +145,8 @@ impl<'a> Sheet<'a> {
         let blanks = above::merged_blanks(&Vec::from_iter(self.rows.iter().filter(counts)), at);
         let blanks = blanks.into_iter().filter(|it| !self.omissions.contains_key(&it.0));
         let blanks = BTreeMap::from_iter(blanks.map(|(row, text)| (row, text.to_owned())));
-        let title = if heading.is_empty() { letters(at) } else { heading.to_owned() };
         if !blanks.is_empty()
-            && doubts.ask(Matter::AsAbove, vec![title], blanks.keys().copied().collect())
+            && doubts.ask(Matter::AsAbove, vec![self.title(at)], blanks.keys().copied().collect())
         {
             for row in &mut self.rows {
                 let Some(text) = blanks.get(&row.number) else { continue };
@@ -163,10 +181,11 @@ impl<'a> Sheet<'a> {
     fn places(&self, row: &Row, purpose: Purpose) -> String {
         // A comma in a camp may be that of an address.
         let ends: &[char] = if purpose == Purpose::Camp { &[';', '\n'] } else { &[';', '\n', ','] };
-        let is_number = |it: &str| it.trim().parse::<u32>().is_ok_and(|it| it > 0);
         let is_letter = |it: &str| matches!(it.trim().as_bytes(), [it] if it.is_ascii_alphabetic());
         let in_column = |at: usize| {
             let (heading, has_ticks) = (self.headings.cell(at), self.ticked.contains(&at));
+            let least = u32::from(!self.from_zero.contains(&at));
+            let is_number = move |it: &str| it.trim().parse::<u32>().is_ok_and(|it| it >= least);
             row.cell(at).split(ends).map(str::trim).filter_map(move |part| {
                 let is_code = |it| is_number(it) || purpose == Purpose::Camp && is_letter(it);
                 let place = if is_ditto(part) {

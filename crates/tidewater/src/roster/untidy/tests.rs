@@ -354,3 +354,26 @@ fn a_post_that_nobody_has_is_no_person() {
         "First,Last,Team\nVacant,,Boats\nTBD,TBD,Boats\n(vacant),2,Boats\nNa,,Boats\nAna,-,Boats";
     assert_eq!(people(read(text)), ["Na: Boats", "Ana: Boats"]);
 }
+
+#[test]
+fn a_zero_among_numbered_camps_is_asked_about() {
+    let text = "Name,Camp\nAna,0\nBen,1";
+    assert_eq!(answered(text, &[Matter::Zero], true), ["Ana: Camp 0", "Ben: Camp 1"]);
+    assert_eq!(answered(text, &[Matter::Zero], false), ["Ana: ", "Ben: Camp 1"]);
+}
+
+#[test]
+fn ticks_under_numbered_or_lettered_groups_name_those() {
+    let text = "Name,Team 1,Group B\nAna,1,\nBen,0,x";
+    assert_eq!(people(read(text)), ["Ana: Team 1", "Ben: Group B"]);
+}
+
+#[test]
+fn remarks_beside_the_names_are_no_last_names() {
+    for rest in ["diabetic,Boats\nBen,asthma", "Diabetic,Boats\nBen,"] {
+        assert_eq!(
+            people(read(&format!("Name,,Team\nAna,{rest},Boats"))),
+            ["Ana: Boats", "Ben: Boats"]
+        );
+    }
+}
