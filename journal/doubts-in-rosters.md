@@ -45,3 +45,5 @@ The page's reading, over HTTP: three runs each of a debug build, on two busy cor
 | The same, .xlsx | 0.93 to 1.16 | 0.85 to 1.47 |
 | The box's peak memory then | 131 MB | 141 MB |
 | 49 people and a cell in row 1,048,576 | 1.06 to 1.47, and 895 MB | 0.02, and no higher peak |
+
+In Chromium on the same two cores, one run each, the 12,000 took 3.5 s to reach the first step before and 3.6 s after. To draw the second took 14 s before and 8.5 s after, since it no longer searches all rows for each row. It still draws every row.
