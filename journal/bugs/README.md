@@ -1383,3 +1383,5 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1043 | fixed | [A box in thousands of groups did not do all that one in 30 does](bug-a-box-in-thousands-of-groups.md) |
 | I1044 | fixed | [An unanswered order left *Open orders* after 200 later ones](bug-an-old-open-order-left-the-list.md) |
 | I1045 | fixed | [A private message was `sent` to nobody](bug-a-private-message-was-sent-to-nobody.md) |
+| I974 | fixed | [A desk seated a namesake in a private conversation](bug-a-lost-phone-was-not-recognised.md#what-the-fix-broke) |
+| I975 | fixed | [A preview failed on the key's file](bug-the-keys-file-had-the-roster-in-the-clear.md#what-the-fix-broke) |

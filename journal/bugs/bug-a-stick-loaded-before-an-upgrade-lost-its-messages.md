@@ -23,3 +23,8 @@ An upgrade reads the archive and the log once. A stick of this release needs its
 ## Test
 
 The case `upgrades/stick_loaded_before_the_upgrade`, on the programs of 0.3.0 and 0.4.0.
+
+## What the fix missed
+
+An outside test of it found that a closed SOS and its closing rang as urgent messages after the upgrade, since 0.3.0 had filed them so in the app's index. An index of that release is now read anew, with its drafts and read marks. One that 0.4.0 has taken over keeps them until they are tapped: to read that anew would ring again what its user has silenced.
+Test: the case `upgrades/closed_sos_rings_after_the_upgrade`.

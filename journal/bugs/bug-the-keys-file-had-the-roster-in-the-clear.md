@@ -21,3 +21,8 @@ The lists are one file, sealed under the organisation's key. The first `charter`
 ## Test
 
 `setup::the_keys_file_shows_no_name_and_no_desks_key_without_the_passphrase`.
+
+## What the fix broke
+
+I975, found by an outside test of the fix. `provision --preview` reads the register without the key, and so called a folder that had just been unzipped damaged. It now unseals the lists first.
+Test: the case `tools/preview_fails_on_the_keys_file`.

@@ -184,8 +184,9 @@ function Approval({ code, name, matches, hasRival }) {
 
 /** @param {{ typed: string, onPick: (recruit: Recruit) => void, approve: (recruit: Recruit) => Promise<void> }} props */
 function Roster({ typed, onPick, approve }) {
+  const poster = useAnswer("/desk/poster", 0)?.poster;
   /** @type {Recruit[]} */
-  const roster = useAnswer("/desk/poster", 0)?.poster?.people ?? [];
+  const roster = poster ? [...poster.people, ...poster.others] : [];
   const people = roster.map(asPerson);
   /** @param {typeof people[0]} person */
   const row = (person) =>

@@ -18,7 +18,6 @@ use super::{
 };
 use crate::{
     driver::CallError,
-    kit::RosterGroup,
     roster::{key, look},
 };
 
@@ -66,7 +65,7 @@ impl Gate {
     /// The names that several members of the desk's groups have.
     pub async fn shared_names(&self) -> Result<Vec<SharedName>, Problem> {
         let mut all = BTreeMap::<_, SharedName>::new();
-        for (member, _) in self.camp.node.read(|node, now| Ok(certified(node, now))).await? {
+        for member in self.camp.node.read(|node, now| Ok(certified(node, now))).await? {
             let Member { id, name, is_lost: false, seat: SeatState::Standing, .. } = member else {
                 continue;
             };
@@ -75,32 +74,27 @@ impl Gate {
         Ok(all.into_values().filter(|it| it.devices.len() > 1).collect())
     }
 
-    /// A roster, and after it those whom it lacks and who have been enrolled all the same.
-    pub(super) async fn with_others(&self, roster: Vec<Recruit>) -> Result<Vec<Recruit>, Problem> {
+    /// Those whom a roster lacks, and who have been enrolled all the same. They have no groups: a replacement gets the
+    /// lost device's from their members, and another person of that name must get none of them.
+    pub(super) async fn others(&self, roster: &[Recruit]) -> Result<Vec<Recruit>, Problem> {
         let mut others = BTreeMap::new();
-        for (member, ids) in self.camp.node.read(|node, now| Ok(certified(node, now))).await? {
+        for member in self.camp.node.read(|node, now| Ok(certified(node, now))).await? {
             let (name, role) = (member.name, member.verified.map(|it| it.role).unwrap_or_default());
-            others.entry(key(&name)).or_insert(Recruit { name, role, ids, ..Recruit::default() });
+            others.entry(key(&name)).or_insert(Recruit { name, role, ..Recruit::default() });
         }
         roster.iter().for_each(|it| _ = others.remove(&key(&it.name)));
-        Ok(roster.into_iter().chain(others.into_values()).collect())
+        Ok(others.into_values().collect())
     }
 }
 
-/// The people in the desk's groups whom the organisation vouches for, each with the groups in which they stand.
-fn certified(node: &Node, now: Now) -> Vec<(Member, Vec<RosterGroup>)> {
-    let mut all = BTreeMap::new();
-    for group in own_groups(node, now) {
-        let is_person = |it: &Member| it.verified.as_ref().is_some_and(|it| !it.is_box());
-        for member in group.members.into_iter().filter(|it| is_person(it) && it.id != node.id()) {
-            let (kept, groups) = all.entry(member.id).or_insert((member.clone(), Vec::new()));
-            if member.seat == SeatState::Standing {
-                kept.seat = member.seat;
-                groups.push(RosterGroup { name: group.name.clone(), id: group.id });
-            }
-        }
-    }
-    all.into_values().collect()
+/// The people in the desk's groups whom the organisation vouches for, each with a seat that stands if they have any.
+fn certified(node: &Node, now: Now) -> Vec<Member> {
+    let members = own_groups(node, now).into_iter().flat_map(|it| it.members);
+    let is_person = |it: &Member| it.verified.as_ref().is_some_and(|it| !it.is_box());
+    let mut all = Vec::from_iter(members.filter(|it| is_person(it) && it.id != node.id()));
+    all.sort_by_key(|it| (it.id, it.seat != SeatState::Standing));
+    all.dedup_by_key(|it| it.id);
+    all
 }
 
 /// Each device that the desk knows of, with its name.

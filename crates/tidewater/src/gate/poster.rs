@@ -46,8 +46,10 @@ pub struct Poster {
     pub fingerprint: Option<String>,
     /// The name of the desk's organisation.
     pub organisation: Option<String>,
-    /// The roster, and then whoever else has been enrolled in the desk's groups.
+    /// The roster.
     pub people: Vec<Recruit>,
+    /// Whoever else has been enrolled in the desk's groups, and so may come for a replacement. They have no groups.
+    pub others: Vec<Recruit>,
     /// Its groups that this desk can't add to. Whoever is approved gets those once it can.
     pub closed_groups: Vec<String>,
 }
@@ -88,7 +90,8 @@ impl Gate {
             trust_link: desk.trust_link,
             fingerprint: desk.fingerprint,
             organisation,
-            people: self.with_others(people).await?,
+            others: self.others(&people).await?,
+            people,
             closed_groups,
         }))
     }
@@ -127,7 +130,8 @@ impl Gate {
         let mut waiting = Vec::from_iter(queue.requests.waiting(unsleeping_now()));
         let new = Vec::from_iter(waiting.iter_mut().filter(|it| it.matches.is_none()));
         if !new.is_empty() {
-            let people = self.with_others(self.roster()?).await?;
+            let mut people = self.roster()?;
+            people.extend(self.others(&people).await?);
             let typed = Vec::from_iter(new.iter().map(|it| Words::of(&it.name)));
             let find = move || {
                 let names = Vec::from_iter(people.iter().map(|it| Words::of(&it.name)));

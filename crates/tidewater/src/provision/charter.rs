@@ -33,10 +33,15 @@ pub fn seal_lists(
     Ok((SEALED, sealed::seal(key, SEALED, &zip(lists)?)))
 }
 
+/// Whether a folder has that.
+pub fn has_sealed_lists(folder: &Path) -> bool {
+    folder.join(SEALED).exists()
+}
+
 /// Puts them in its place, and says whether there was one. What the folder has already is newer, and stays.
 pub fn unseal_lists(folder: &Path, key: &Identity) -> Result<bool> {
     let path = folder.join(SEALED);
-    if !path.exists() {
+    if !has_sealed_lists(folder) {
         return Ok(false);
     }
     let lists = sealed::open(key, SEALED, &fs::read(&path)?)
