@@ -1,6 +1,6 @@
 # The releases in full
 
-[The changelog](../CHANGELOG.md) says what a user gains and must do. This is the longer record of changes and fixes, up to the first part of 0.4.0.
+[The changelog](../CHANGELOG.md) says what a user gains and must do. This is the longer record of changes and fixes, up to 0.4.0.
 
 ## 0.4.0
 
@@ -20,6 +20,27 @@ For operators with kits:
 - The options --at-desk, --not-at-desk and --found are gone. A roster with a new group of only phones takes `--desk NAME`, unless there is just one officer. A replacement no longer founds a group that a roster gives to the lost device: create it by hand.
 - A new kit's groups have admins, and a column Admin is now read. For groups as before, give `--no-admins`. Existing groups stay as they are.
 - In the API, `GET /v1/roster-groups` is gone, and its `POST` takes a row of `joins.csv`. An enrolment takes only `name`, `role`, `groups`, `ids`, `without_id`, `replaces` and `again`. Its `groups` must be the desk's own, and it can be refused with `may_replace`. `/v1/desk/roster` gives no `notes`.
+
+### Later fixes
+
+- Only admins rename their group and change its brief. After a theft, an admin who is brought back or replaced is one again at once, whoever is off. A revocation no longer brings back an expiry or an admin that the owner had ended. A kit makes a phone an admin if the roster marks it.
+- After a lost disk, more comes back: blocks, deletions, and the removal of all of a group's other members. A retried message reaches a later joiner only in [one case](../docs/known-issues.md#leaks-and-security).
+- Handovers keep each message and file for its own time, and their readers hear of every withdrawal.
+- A replacement opens its handovers also after the old shift has deleted the group. A map shows all of its markers. Any number of uploads at once take little memory.
+- Mail serves larger groups, and a sleeping phone fetches about a quarter as much from a box.
+- Members agree on which of a former member's last messages count, also after a change of shift or a lost disk. What someone pins or cancels just before leaving counts.
+- A roll call names those whose acknowledgement arrived after their device was lost or distrusted, as `doubted`. It used to go by that device's clock, and could count a thief's.
+- A new shift gets the brief and any open SOS even if it removes the old one at once, with [some gaps](../docs/known-issues.md#loss). A thief's brief, marker or cancellation falls also where a member has passed it on.
+- Members agree on the brief after any number of rival pins, and positions reach those who were cut off.
+- A long backlog comes a fifth sooner on a fast link, and files no longer crawl on a busy device.
+- Crowded networks jam less. A text in Latin letters takes about three fifths of the bytes that it did, and messages find their way round a cut between two sites sooner.
+- The list of many groups, the first search after a start, and a visit to a box are quicker. A message takes about 40 more bytes of disk for that.
+- A site that restarts behind a thin link is writing again sooner.
+- A node can be in any number of groups. A suspend no longer counts towards expiry, which could erase messages early.
+- A question about a member binds joiners and outsiders too, and one answer serves the group. Those whom the other side of a split has removed wait outside for it, in `waiting_singly`, so that talk goes on. If they stay, each sender's node hands over what they missed.
+- A founding or an addition that is retried after a lost disk is not done twice. Someone who was out while a caption was corrected keeps the file.
+- A conversation keeps following its end after a jump.
+- A shorter manual, with [Day one](../docs/day-one.md) and [a volunteer's card](../docs/volunteer-card.md). Commands explain their details in `--help`.
 
 ### Changed
 
