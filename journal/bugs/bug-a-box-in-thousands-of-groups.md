@@ -9,9 +9,12 @@
 | A wiped box stopped at 1,000 groups, and the rest had to be accepted one by one | Groups that the user has not touched have 1,000 places, and the settings backup has no room for thousands of acceptances | A seat that an officer has given takes no place |
 | Of the groups that had no place, only 1,000 were asked for again | The rest were forgotten until their check-in, which takes 33 hours there | 12,000 are remembered |
 | `tidewater read` took 29 s for 200 messages | `…/renamed` and `…/long-gone` listed all groups, even for an empty answer | Only if they have a name to compare |
+| A stick for 3,000 groups took 9 s to load | Each bundle's label was compared with a new hash of every group's ID, which was a quarter of that | An index of labels |
 | By reading: the log compared all names anew for each group in which someone was renamed or long gone | The same | It compares them once |
 | By reading: each group of a wiped box searched all groups for the names of its unheard | | One list searches once for each name |
 | By reading: each visit to a carrier looked for each group in a list of all | | A set |
+
+With those fixes the wiped box has all 3,000 groups in 34 s, and `read` takes 0.4 s. All times are single runs of a debug build on a busy machine.
 
 ## Cost
 

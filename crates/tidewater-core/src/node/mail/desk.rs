@@ -60,7 +60,13 @@ impl Desk<'_> {
             circular::read(self.cx, organisation, &bundle, loaded);
             return None;
         }
-        let groups = self.groups().into_iter().map(Addressee::Group);
+        let awaited = self.invitations.iter().copied().filter(|&id| !self.groups.is_on_disk(id));
+        let groups = self
+            .groups
+            .labelled(bundle.cover.label)
+            .into_iter()
+            .chain(awaited)
+            .map(Addressee::Group);
         let mut all = groups.chain([Addressee::Newcomer(self.cx.me)]);
         let addressee = all.find(|it| it.label() == bundle.cover.label);
         let is_open =
