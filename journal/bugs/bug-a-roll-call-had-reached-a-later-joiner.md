@@ -12,11 +12,12 @@ Her receipt for the deleted group covers the sender's whole run. It was asked fo
 
 ## Fix
 
-`RollCalls::report` has whoever is no reader and has not answered as `left_out`, whatever receipt is stored. So rows of earlier releases are mended too.
+A receipt counts for no message whose roll call has its holder as `left_out`.
+The first fix ignored what was stored of anyone who is no reader. That was wrong: a call for help does reach later joiners, by its copies.
 
 ## Cost
 
-None.
+Each call keeps that list in memory. What an earlier release has noted so stays.
 
 ## Tests
 

@@ -38,7 +38,9 @@ struct Call {
     number: Option<Number>,
     renewed_at: Instant,
     asked_at: BTreeMap<PersonId, Instant>,
-    /// Those who have yet to be asked since then, each with whether they are awaited.
+    /// Those to whom it was never sent. Their receipt for a deleted group covers its whole run all the same.
+    left_out: BTreeSet<PersonId>,
+    /// Those who have yet to be asked since it was renewed, each with whether they are awaited.
     due: BTreeSet<(Turn, PersonId, bool)>,
 }
 
@@ -77,7 +79,8 @@ impl Queries {
             has_rested.then(|| (turn, person, known.awaited.contains(&person)))
         };
         let due = people.filter_map(queued).collect();
-        self.calls.push_front(Call { id, number, renewed_at: now, asked_at, due });
+        let left_out = known.left_out.iter().copied().collect();
+        self.calls.push_front(Call { id, number, renewed_at: now, asked_at, left_out, due });
         while self.calls.len() > tuning::IDLE_ROLL_CALLS
             && self.calls.back().is_some_and(|it| now - it.renewed_at >= tuning::RECEIPT_LIFE)
         {
@@ -101,8 +104,9 @@ impl Queries {
     /// The messages that are called and that a receipt names, if its holder has been asked about any.
     pub fn answered_by(&self, receipt: &Receipt) -> impl Iterator<Item = MessageId> {
         let was_asked = self.calls.iter().any(|it| it.asked_at.contains_key(&receipt.holder));
-        let is_named = move |Call { number, .. }: &&Call| {
+        let is_named = move |Call { number, left_out, .. }: &&Call| {
             was_asked
+                && !left_out.contains(&receipt.holder)
                 && number
                     .is_some_and(|it| it.run == receipt.run && receipt.counts.contains(it.count))
         };

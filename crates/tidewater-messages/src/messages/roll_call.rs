@@ -240,8 +240,7 @@ impl RollCalls {
             let is_reader =
                 readers.is_none_or(|readers| successor_keys.key_among(readers, person).is_some());
             let list = match answers.get(&person) {
-                // A receipt for a deleted group covers a whole run, also what was never sent to its holder.
-                _ if !is_reader && heard(person).is_none() => &mut call.left_out,
+                None if !is_reader => &mut call.left_out,
                 None if !holders.contains(&person) => &mut call.missing,
                 _ => &mut call.reached,
             };
