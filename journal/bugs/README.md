@@ -1296,6 +1296,8 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I958 | fixed | [A lost phone was not recognised, and read on](bug-a-lost-phone-was-not-recognised.md) |
 | I959 | fixed | [A stranger at the poster saw the volunteers](bug-a-stranger-at-the-poster-saw-the-volunteers.md) |
 | I1071 | fixed | [A removed admin's expiry erased later messages](bug-a-removed-admins-expiry-erased-later-messages.md) |
+| I1090 | fixed | [So did that of an ousted admin's deputy](bug-a-removed-admins-expiry-erased-later-messages.md#by-a-right-that-the-ousted-admin-gave) |
+| I1091 | open | [An ousted admin's name, pin and list stand after the heal](bug-an-ousted-admins-choices-stand.md) |
 | I1072 | fixed | [An unmade admin stayed listed, and got his powers back](bug-an-unmade-admin-got-his-powers-back.md) |
 | I1073 | fixed | [A restored box unmade leads, and brought back an unmade admin](bug-a-restored-box-unmade-leads.md) |
 | I1074 | fixed | [An answer that crossed a hold was lost](bug-an-answer-beside-a-hold-was-lost.md) |

@@ -123,6 +123,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `wide::known_issue_a_thiefs_words_fall_in_a_handover_too`.
 - **I1211. [A thief's unmark hides a marker from a relief](bug-ends-and-quotes-are-judged-once.md).**
   Test: `wide::known_issue_a_thiefs_unmark_hides_no_marker_from_a_relief`.
+- **I1091. An ousted admin's name, pin and list stand after the heal.** [That takes](bug-an-ousted-admins-choices-stand.md) a split, with another member on their side.
+  Tests: `former_admins::known_issue_an_ousted_admins_rename_falls_at_the_heal`, `former_admins::known_issue_an_unmade_admins_pin_falls_at_the_heal`, `former_admins::known_issue_a_group_that_an_ousted_admin_has_opened_has_its_admins_after_the_heal`.
 - **I1212. [A new shift keeps a replaced brief](bug-ends-and-quotes-are-judged-once.md).**
   Test: the case `seats/new_shift_keeps_a_replaced_brief`.
 - **I1213. [A forward goes out after its withdrawal is known](bug-ends-and-quotes-are-judged-once.md).**

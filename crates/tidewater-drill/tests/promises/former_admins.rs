@@ -11,6 +11,7 @@ use tidewater_drill::{
 use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
+    handovers::{brief, pin},
     has,
     owners_choices::answer,
     refusal,
@@ -128,6 +129,117 @@ fn an_expiry_stands_if_its_author_lost_the_right_afterwards_or_someone_else_did_
     mesh.remove_for_cause(0, group, 1);
     mesh.converge(group, [0, 3, 4]);
     assert_eq!(keep_s(&mesh, 4, group), Some(KEEP_S));
+}
+
+/// How node 1 gives node 3 the right to choose.
+#[derive(Clone, Copy)]
+enum Gift {
+    Office,
+    /// It makes node 4 an admin, who makes node 3 one.
+    OfficeAtSecondHand,
+    Opening,
+    /// It removes the other admin, and leaves.
+    Vacancy,
+}
+
+/// Node 1 loses its right while it is with nodes 3 and 4.
+fn oust_in_a_split(loss: Loss, admins: &[NodeIndex]) -> (Script, GroupId) {
+    let (mut mesh, group) = team(admins);
+    mesh.run_for(secs(5));
+    mesh.partition([NodeSet::from([0, 2, 5]), NodeSet::from([1, 3, 4])]);
+    let others = Vec::from_iter(admins.iter().copied().filter(|&it| it != 1));
+    match loss {
+        Loss::RemovedForCause => _ = mesh.remove_for_cause(0, group, 1),
+        Loss::Removed | Loss::RemovedAsMember => _ = mesh.remove(0, group, 1),
+        Loss::Unmade | Loss::PassedOver => choose(&mut mesh, 0, group, &others),
+    }
+    (mesh, group)
+}
+
+#[test_matrix(
+    [Loss::RemovedForCause, Loss::Removed, Loss::Unmade],
+    [Gift::Office, Gift::OfficeAtSecondHand, Gift::Opening]
+)]
+#[test_matrix([Loss::Unmade], [Gift::Vacancy])]
+fn an_expiry_by_a_right_that_an_ousted_admin_gave_erases_nothing_after_the_heal(
+    loss: Loss,
+    gift: Gift,
+) {
+    let (mut mesh, group) = oust_in_a_split(loss, &[0, 1]);
+    match gift {
+        Gift::Office => choose(&mut mesh, 1, group, &[0, 1, 3]),
+        Gift::OfficeAtSecondHand => {
+            choose(&mut mesh, 1, group, &[0, 1, 4]);
+            mesh.run_for(secs(10));
+            choose(&mut mesh, 4, group, &[0, 1, 3, 4]);
+        }
+        Gift::Opening => choose(&mut mesh, 1, group, &[]),
+        Gift::Vacancy => [0, 1].into_iter().for_each(|it| _ = mesh.remove(1, group, it)),
+    }
+    mesh.run_for(secs(10));
+    keep(&mut mesh, 3, group, Some(KEEP_S));
+    mesh.run_for(secs(10));
+    assert_eq!(keep_s(&mesh, 4, group), Some(KEEP_S));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    save(&mut mesh, 2, group, "twelve people at the school");
+    go_on(&mut mesh, 2);
+    go_on(&mut mesh, if matches!(gift, Gift::Vacancy) { 3 } else { 0 });
+    mesh.restart(4, NodeFault::Kill);
+    mesh.run_for(secs(GONE_S));
+    assert!((2..5).all(|it| has(&mesh, it, group, "twelve people at the school")));
+    (2..5).for_each(|it| assert_eq!(keep_s(&mesh, it, group), None));
+    assert_summaries_go_on(&mesh, 3, group);
+}
+
+#[test_matrix([3, 4])]
+fn an_expiry_stands_if_its_authors_right_owes_nothing_to_the_ousted_admin(author: NodeIndex) {
+    let (mut mesh, group) = oust_in_a_split(Loss::Unmade, &[0, 1, 3]);
+    choose(&mut mesh, 3, group, &[0, 1, 3, 4]);
+    mesh.run_for(secs(10));
+    choose(&mut mesh, 1, group, &[0, 1, 2, 3, 4]);
+    mesh.run_for(secs(10));
+    keep(&mut mesh, author, group, Some(KEEP_S));
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    (0..5).for_each(|it| assert_eq!(keep_s(&mesh, it, group), Some(KEEP_S)));
+}
+
+/// What node 1 does on its side of the split, after it has been removed for cause on the other.
+fn heal_after(act: impl Fn(&mut Script, GroupId)) -> (Script, GroupId) {
+    let (mut mesh, group) = oust_in_a_split(Loss::RemovedForCause, &[0, 1]);
+    act(&mut mesh, group);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the ousted admin's name stands")]
+fn known_issue_an_ousted_admins_rename_falls_at_the_heal() {
+    let (mesh, group) =
+        heal_after(|mesh, group| mesh.command(1, |node, now| node.rename(now, group, "Mine")));
+    assert_ne!(mesh.group(2, group).unwrap().name, "Mine", "the ousted admin's name stands");
+}
+
+#[test]
+#[should_panic(expected = "the ousted admin's pin stands")]
+fn known_issue_an_unmade_admins_pin_falls_at_the_heal() {
+    let (mut mesh, group) = oust_in_a_split(Loss::Unmade, &[0, 1]);
+    pin(&mut mesh, 1, group, "go north");
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert!(brief(&mesh, 2, group).is_empty(), "the ousted admin's pin stands");
+}
+
+#[test]
+#[should_panic(expected = "the ousted admin has opened the group")]
+fn known_issue_a_group_that_an_ousted_admin_has_opened_has_its_admins_after_the_heal() {
+    let (mesh, group) = heal_after(|mesh, group| choose(mesh, 1, group, &[]));
+    assert_eq!(admins(&mesh, 2, group), [0], "the ousted admin has opened the group");
 }
 
 /// Node 0 puts node 3 in node 1's place, and leaves. Node 1 has not heard, and makes node 2 an admin.

@@ -121,6 +121,19 @@ impl Ledger {
             return true;
         }
         let past = past();
+        let rule = self.rule_in(&past);
+        rule.permits(update.author, &update.action)
+            || is_choice(update)
+                && rule.admins.iter().any(|it| it.0 == update.author)
+                && self.part(|at| past.has(at)).permits_by(rule, update)
+    }
+
+    /// The admins of this past.
+    pub(super) fn admins_in(&self, past: &Past) -> Vec<PersonId> {
+        self.rule_in(past).admins.into_iter().map(|seat| seat.0).collect()
+    }
+
+    fn rule_in(&self, past: &Past) -> Rule {
         let mut settings = self.base.as_ref().map(|base| base.settings.clone()).unwrap_or_default();
         for (_, entry) in self.graph.entries.iter().enumerate().filter(|&(at, _)| past.has(at)) {
             if let Action::Set(setting) = &entry.update.action {
@@ -128,13 +141,9 @@ impl Ledger {
             }
         }
         self.graph.meter.add(4 * self.len());
-        let seats = self.seats.seniority_in(&past, &self.graph.meter);
+        let seats = self.seats.seniority_in(past, &self.graph.meter);
         // Revocations are not worked out for each past.
-        let rule = Rule::new(&settings, &seats, true);
-        rule.permits(update.author, &update.action)
-            || is_choice(update)
-                && rule.admins.iter().any(|it| it.0 == update.author)
-                && self.part(|at| past.has(at)).permits_by(rule, update)
+        Rule::new(&settings, &seats, true)
     }
 
     /// Whether a new update takes a right that its author lacks now. Someone else has to vouch for

@@ -166,6 +166,33 @@ fn a_time_that_a_fallen_guest_has_chosen_is_overruled_in_any_order() {
     }
 }
 
+#[test]
+fn a_time_that_an_ousted_admins_deputy_has_chosen_is_overruled_in_any_order() {
+    let cast = Cast::new(3);
+    let joins = cast.chain(0, &cast.founding, (1..3).map(|it| cast.join(&[it])));
+    let first = cast.sign(0, &cast.founding, &[&joins[1]], choose(&cast, &[0, 1]));
+    let keep_s = |rest: &[&SignedUpdate]| {
+        let mut ledger = cast.ledger([&joins[0], &joins[1], &first]);
+        rest.iter().for_each(|&it| assert!(ledger.insert_all([it])));
+        ledger.keep_s()
+    };
+    let shorten = |after: &[&SignedUpdate]| {
+        cast.sign(2, &joins[1], after, Action::Set(Setting::Keep(Some(60))))
+    };
+    for list in [&[0, 1, 2][..], &[]] {
+        let gift = cast.sign(1, &joins[0], &[&first], choose(&cast, list));
+        let keep = shorten(&[&gift]);
+        let remove = |after| cast.sign(0, &cast.founding, &[after], cast.remove(1, 0));
+        let (beside, later) = (remove(&first), remove(&gift));
+        for order in [[&beside, &gift, &keep], [&gift, &beside, &keep], [&gift, &keep, &beside]] {
+            assert_eq!(keep_s(&order), None);
+        }
+        assert_eq!(keep_s(&[&gift, &keep, &later]), Some(60), "the remover had seen the list");
+        let again = shorten(&[&keep, &beside]);
+        assert_eq!(keep_s(&[&gift, &keep, &beside, &again]), Some(60), "chosen after the heal");
+    }
+}
+
 /// Release 0.4.0 signed such summaries.
 #[test]
 fn a_summary_that_hides_an_unmaking_counts_and_means_the_same_folded_or_not() {
