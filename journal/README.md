@@ -66,6 +66,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [city](city.md) | What did 12,000 nodes on 150 access points need, and what does it take to simulate them? |
 | | [network large](network-large.md) | What filled thin links for minutes after a restart, a join or a heal? |
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
+| | [floors](floors.md) | How can a survey see a thin link through jitter, and mend a map in a jam? |
 | | [network hostile](network-hostile.md) | What can one liar do to the network layer, and what bounds ARP? |
 | | [network pulls](network-pulls.md) | How does a member find and fetch what the push has missed? |
 | | [network blindness](network-blindness.md) | How does a node tell a queue from a split, or from a longer route? |

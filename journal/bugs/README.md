@@ -1387,3 +1387,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1045 | fixed | [A private message was `sent` to nobody](bug-a-private-message-was-sent-to-nobody.md) |
 | I974 | fixed | [A desk seated a namesake in a private conversation](bug-a-lost-phone-was-not-recognised.md#what-the-fix-broke) |
 | I975 | fixed | [A preview failed on the key's file](bug-the-keys-file-had-the-roster-in-the-clear.md#what-the-fix-broke) |
+| I1100 | open | [Jitter hides a thin link, and the wrong map jams it](bug-jitter-hides-a-thin-link.md) |

@@ -216,6 +216,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 - **K93. A heal across a thin link that hundreds share takes 10 to 60 s.** `far-clinic.toml` missed the ten seconds in 3 of 8 runs, and `short-queues.toml` in 1 of 3. Give each site its own subnet if you can.
   Tests: `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`, `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_while_a_backlog_crosses_a_thin_pipe`.
+- **I1100. In one subnet, jitter can hide a thin link, which then stays jammed.** That takes some 10 ms of jitter, or people who walk across the link. `--site` avoids it. [A patch](../floors.md) mends most of it.
+  Tests: `places::known_issue_thin_links_are_found_that_add_far_less_to_a_round_trip_than_jitter_does`, `places::known_issue_a_map_that_has_become_wrong_is_mended_in_the_jam_that_it_makes`.
 - **I153. A route that grows as losses begin can pass for a full queue.** The group then throttles itself for a minute or more, though the air is idle.
   Test: `simulated::known_issue_fifty_whose_route_grows_by_more_do_not_throttle_themselves_for_a_minute`.
 - **K94. A small group's thin channel can jam for minutes.** That was 66 of 20,000 random scenarios. On one slow access point a burst takes 2 to 20 s to clear.

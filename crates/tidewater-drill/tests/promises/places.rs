@@ -48,3 +48,27 @@ fn the_push_goes_by_way_of_another_place_to_neighbours_who_are_not_heard() {
     assert!(report.diagnostics.broken.is_empty(), "{:?}", report.diagnostics.broken);
     assert!(report.shown_ms.p99.unwrap() < 4_000.0, "{:?}", report.shown_ms.p99);
 }
+
+/// What the busiest uplink was offered in the whole run, as a share of what it carries.
+fn busiest_uplink(report: &Report) -> f64 {
+    let uplinks = report.airtime.iter().filter(|it| it.0.ends_with(".uplink"));
+    uplinks.map(|it| it.1.most).reduce(f64::max).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the link is offered")]
+fn known_issue_thin_links_are_found_that_add_far_less_to_a_round_trip_than_jitter_does() {
+    let text = include_str!("../../../../scenarios/jams/thin-links-in-jitter.toml");
+    for offered in (1..=4).map(|seed| busiest_uplink(&play(text, seed))) {
+        assert!(offered < 0.5, "the link is offered {offered} of its time");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the link is offered")]
+fn known_issue_a_map_that_has_become_wrong_is_mended_in_the_jam_that_it_makes() {
+    let text = include_str!("../../../../scenarios/jams/unseen-walk.toml");
+    for offered in (1..=4).map(|seed| busiest_uplink(&play(text, seed))) {
+        assert!(offered < 1.25, "the link is offered {offered} of its time");
+    }
+}
