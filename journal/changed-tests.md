@@ -1799,3 +1799,9 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 
 - The judge of `present_swarm` demands that a call-off ends every version of its order. It used to demand that a correction which crossed one holds, which was [the bug](bugs/bug-a-correction-undid-a-call-off.md). Its seeds and draws are as they were.
 - `untidy::tests::headings_are_known_in_spanish_…` demanded that a column under an unknown heading is guessed to be the teams, which is the bug I1233. It now demands that no group is made, and the same groups as before once the user has chosen the column.
+
+## The second reading of those
+
+Each change since 0.4.0 was read by someone who had not written it, and none was found less strict without a reason.
+Promise 13 of the outside judge's list has one more exception: a message that a client has held across a lost disk can go back to its author, so that no joiner reads a retry. That judge sends no `waited_s`, and so never meets it.
+The Android test in `backup.test.js` now always drops the restore's answer. The test before it covers an answer that comes.
