@@ -25,7 +25,7 @@ A new random tester, `sos_groups_swarm`, has callers in three groups among resto
 | Of two calls with one ID, hide the one that does not fit its caller | A decoy that came first could be silenced, and the real call with it. A mark in the middle of the ID lets each message be judged alone, and leaves 0.4.0's IDs valid |
 | A serial that is only the Unix time | Three positions in one second outrun it, and a clock can be wrong. The node compares places, and sends again above whatever its groups show. The time only helps if it dies first |
 | No renewal once the wall clock says that the call has expired | It misses a caller who was running on the far side of a long split. A stub of the closing covers both |
-| An index of closings across groups | It would have to be erased with each group. One scan of each group for each look is linear already |
+| An index of closings across groups | It would have to be erased with each group. That was wrong: [a closing has to outlast its group](bugs/bug-a-closed-sos-came-back.md), so there now is one |
 | A node is current once it is level with any member | A recent joiner shares none of the past, and is level at once |
 
 ## What went wrong on the way
@@ -54,4 +54,4 @@ The code did not get shorter. The caller's and the reader's files had 637 lines,
 - A joiner believes the responders in a copy, and its position too while the caller is off.
 - A call that had lapsed is forgotten with a wiped disk.
 - If a caller calls anew after a loss, and their device dies before it has caught up, both calls ring.
-- A client that repeats the key of an *earlier* call after a lost disk, before that call's group is back, can have it replace a later one.
+- A client that repeats the key of an *earlier* call after a lost disk [can have it replace a later one](bugs/bug-a-retry-ended-an-open-sos.md), while all who had it are out of reach.

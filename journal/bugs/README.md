@@ -1330,6 +1330,11 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1138 | partly fixed | [An SOS's position had a false age](bug-an-sos-position-had-a-false-age.md) |
 | I1139 | fixed | [The log lacked an SOS, or its corrected position](bug-the-log-lacked-an-sos-or-its-place.md) |
 | I1140 | fixed | [`sos respond` said that the caller was told while the response waited](bug-sos-respond-said-the-caller-was-told.md) |
+| I1141 | fixed | [A restart silenced an SOS that had come since a restore](bug-a-restart-silenced-an-sos.md) |
+| I1142 | fixed | [An SOS that was open across the upgrade missed new groups](bug-an-upgraded-sos-missed-new-groups.md) |
+| I1143 | fixed | [A closing held in other groups only while its own was there](bug-a-closed-sos-came-back.md) |
+| I1144 | open | [A retry of an expired SOS ended the open one](bug-a-retry-ended-an-open-sos.md) |
+| I1145 | open | [A relief keeps a called-off order](bug-a-relief-keeps-a-called-off-order.md) |
 | I1000 | fixed | [Deleting a group dropped the backup of its removal](bug-a-deletion-dropped-the-backup-of-a-removal.md) |
 | I1001 | fixed | [A lost disk undid a leave and a deletion](bug-a-lost-disk-undid-a-leave.md) |
 | I1002 | fixed | [The settings backup stayed with the old shift](bug-the-settings-backup-stayed-with-the-old-shift.md) |

@@ -113,6 +113,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `sos_callers::known_issue_a_joiner_believes_no_responder_on_another_members_word`.
 - **I1133. A lapsed SOS is forgotten with a wiped disk,** since [only that disk had it](bug-a-callers-node-sent-each-step-once.md).
   Test: `sos_callers::known_issue_a_lapsed_call_outlasts_a_wiped_disk`.
+- **I1144. [A retry of an expired SOS can end a later one](bug-a-retry-ended-an-open-sos.md)** after a lost disk, if for a minute it reaches only members who never had the first.
+  Test: `sos_aftermath::known_issue_a_retry_that_reaches_only_a_later_group_ends_no_later_call`.
+- **I1145. [A relief keeps a called-off order](bug-a-relief-keeps-a-called-off-order.md),** if the call-off names a correction and crosses the next.
+  Test: the case `orders/relief_keeps_a_called_off_order`.
 - **I1138. An SOS's position has a false age** at [a reader who has never had its caller's wrong clock](bug-an-sos-position-had-a-false-age.md).
   Test: `sos_callers::known_issue_a_position_has_its_true_age_for_someone_who_has_never_had_its_callers_clock`.
 - **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.

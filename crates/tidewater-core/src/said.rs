@@ -8,7 +8,7 @@ use crate::{
     api::{Sighting, Sos, SosStep},
     context::Context,
     identity::CardTag,
-    ids::{GroupId, Run},
+    ids::{GroupId, Run, UpdateId},
     messages::sos,
     records::{Key, Records, Table},
     tuning,
@@ -29,8 +29,10 @@ pub struct LastCall {
     /// One of the groups that it was in.
     pub group: GroupId,
     pub origin: Origin,
-    /// The groups that the user was in, and did not call.
-    pub spared: Vec<GroupId>,
+    /// The joins of the seats that the user had, and that it need not go to.
+    pub spared: Vec<UpdateId>,
+    /// Whether its retry key may be that of an earlier call, which a lost disk knew to have ended. It then ends no other.
+    pub may_be_repeat: bool,
 }
 
 /// How this disk knows of a call.
@@ -66,6 +68,12 @@ pub struct Due {
 impl Said {
     pub fn load(records: &Records) -> Said {
         records.get(&key()).unwrap_or_default()
+    }
+
+    /// An upgrade leaves out the life, and means that of the disk as it is found.
+    pub fn date(&mut self, cx: &mut Context) {
+        self.life.get_or_insert(cx.own.profile().card);
+        self.save(&mut cx.records);
     }
 
     pub fn save(&self, records: &mut Records) {

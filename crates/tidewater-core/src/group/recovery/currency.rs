@@ -25,19 +25,39 @@ pub struct Currency {
     /// Its card tag when it was last level with such a member. Each loss draws another.
     level_in: Option<CardTag>,
     /// The calls for help that were open on the disk at the start.
+    calls_at_start: BTreeSet<Stub>,
+    /// Those of the start at which the disk was old, until it has been current. They are saved, since the doubt is.
     old_calls: BTreeSet<Stub>,
 }
 
 impl Currency {
     pub fn load(group: GroupId, records: &Records) -> Currency {
-        Currency { is_behind: false, level_in: None, old_calls: sos::unclosed(records, group) }
+        let (calls_at_start, old_calls) =
+            (sos::unclosed(records, group), sos::of_old_disk(records, group));
+        Currency { is_behind: false, level_in: None, calls_at_start, old_calls }
+    }
+
+    /// The disk that this run began with has been found to be a copy or an image.
+    pub fn on_old_disk(&mut self, records: &mut Records, group: GroupId) {
+        self.old_calls.extend(&self.calls_at_start);
+        sos::note_old_disk(records, group, &self.old_calls);
     }
 }
 
-pub fn poll(cx: &Context, common: &mut Common) {
+pub fn poll(cx: &mut Context, common: &mut Common) {
     common.currency.is_behind = common.is_in_doubt()
         || common.sync.retries.has_gap()
         || common.currency.is_behind && is_fetching(cx, common);
+    if !common.currency.old_calls.is_empty() && has_made_up(cx, common) {
+        common.currency.old_calls.clear();
+        sos::forget_old_disk(&mut cx.records, common.id);
+    }
+}
+
+/// Whether no loss has left this node behind.
+fn has_made_up(cx: &Context, common: &Common) -> bool {
+    let Currency { is_behind, level_in, .. } = common.currency;
+    !is_behind && !common.is_in_doubt() || level_in == Some(cx.own.profile().card)
 }
 
 /// A member has this node's very ledger. One who is listening may have an old disk too.
@@ -59,10 +79,9 @@ fn is_fetching(cx: &Context, common: &Common) -> bool {
 impl Group {
     /// Whether this node would have heard of an end. Whoever reads nothing new is not told.
     pub fn is_current(&self, cx: &Context) -> bool {
-        let Currency { is_behind, level_in, .. } = self.common.currency;
         let standing = self.hellos.presence.standing(cx, &self.common.keys);
         !matches!(standing, Standing::Out | Standing::Refused | Standing::Stranded)
-            && (!is_behind && !self.common.is_in_doubt() || level_in == Some(cx.own.profile().card))
+            && has_made_up(cx, &self.common)
     }
 
     /// The same, and it has heard the members since its start, and has all that they have spoken of.
@@ -70,7 +89,7 @@ impl Group {
         self.is_current(cx) && !self.is_listening(cx) && !is_fetching(cx, &self.common)
     }
 
-    /// A call that has come in this run must ring, whatever else is missing.
+    /// A call that has come since the loss must ring, whatever else is missing.
     pub fn may_lack_closing(&self, cx: &Context, call: &Sos) -> bool {
         self.common.currency.old_calls.contains(&sos::stub(call)) && !self.is_current(cx)
     }

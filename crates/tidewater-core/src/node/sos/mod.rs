@@ -15,7 +15,7 @@ use crate::{
     api::{self, Content, Error, Extension, Location, OpenSos, Sighting, Sos, SosStep},
     codec,
     group::Group,
-    ids::{GroupId, MessageId, Run},
+    ids::{GroupId, MessageId, Run, UpdateId},
     messages::sos::{self, Stub},
     ranges::Ranges,
     said::{self, LastCall, Origin},
@@ -75,7 +75,8 @@ impl Node {
     ///
     /// Each call is a new one, since the last may have been closed or silenced by someone whom this node can't hear.
     /// It takes the place of those that are open, and begins with the last position that is known. Within
-    /// [`Node::once`] its ID follows from the retry key, so that a lost disk makes no second call of it.
+    /// [`Node::once`] its ID follows from the retry key, so that a lost disk makes no second call of it. After a loss
+    /// only the members can say whether that ID has been used, so the others stay open until they have had their say.
     pub fn raise_sos(
         &mut self,
         now: Now,
@@ -113,8 +114,12 @@ impl Node {
         }
         let called = BTreeSet::from_iter(groups);
         let spared = self.sos_audience_among(now, |it| !called.contains(&it));
-        let call = LastCall { sos, group: outcome?, origin: Origin::Raised(self.cx.run), spared };
-        for it in own.iter().chain(earlier.iter().map(|it| &it.sos)).filter(|it| it.id != id) {
+        let spared = spared.into_iter().filter_map(|it| self.own_join(it)).collect();
+        let may_be_repeat = keyed.is_some() && self.cx.lives.has_lost_one();
+        let origin = Origin::Raised(self.cx.run);
+        let call = LastCall { sos, group: outcome?, origin, spared, may_be_repeat };
+        let others = own.iter().chain(earlier.iter().map(|it| &it.sos));
+        for it in others.filter(|it| it.id != id && !may_be_repeat) {
             said::end(&mut self.cx.records, &it.next(SosStep::CopyClosed));
         }
         (self.caller.said.call, self.caller.said.here) = (Some(call), None);
@@ -199,6 +204,18 @@ impl Node {
         self.consent.is_own(&self.cx, &self.groups, group)
     }
 
+    fn own_join(&self, group: GroupId) -> Option<UpdateId> {
+        Some(self.groups.get(group).ok()?.seat_of(self.cx.me)?.join)
+    }
+
+    /// So that no other group passes those calls on, or has them open again once this one is deleted.
+    fn spread_closings(&mut self, group: GroupId) {
+        let closed = sos::closed(&self.cx.records, group);
+        if !closed.is_empty() && self.groups.get(group).is_ok_and(|it| self.heeds(it)) {
+            sos::end_everywhere(&mut self.cx.records, &closed);
+        }
+    }
+
     /// The calls that any of the user's groups has closed. It reads them all, so ask once for many calls.
     fn closed_sos(&self) -> BTreeSet<Stub> {
         let closed = self.groups.iter().map(|it| (it, sos::closed(&self.cx.records, it.id())));
@@ -207,7 +224,8 @@ impl Node {
 
     /// If a call has ended: the step by which its caller says so.
     fn end_of(&self, sos: &Sos, closed: &BTreeSet<Stub>) -> Option<SosStep> {
-        let elsewhere = closed.contains(&sos::stub(sos)).then_some(SosStep::CloseElsewhere);
+        let is_closed = closed.contains(&sos::stub(sos)) || sos::has_ended(&self.cx.records, sos);
+        let elsewhere = is_closed.then_some(SosStep::CloseElsewhere);
         (sos.caller == self.cx.me)
             .then(|| said::end_of(&self.cx.records, sos))
             .flatten()

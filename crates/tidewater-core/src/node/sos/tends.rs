@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Node;
 use crate::{
     api::{Content, Sighting, Sos, SosStep},
+    context::Context,
     group::Group,
     ids::{GroupId, MessageId},
     messages::sos::{self, OwnCall},
-    records::Records,
     said::{self, Due, LastCall, Origin, Said},
     seam::{Class, Output, View},
     time::{Instant, Now},
@@ -27,20 +27,25 @@ pub struct Caller {
     look_at: Option<Instant>,
     /// When a group was last sent each step. One that still lacks it may be unable to take it.
     sent_at: BTreeMap<(GroupId, MessageId, u8), Instant>,
+    /// Since when a member is known to hold a call that may be a repeat.
+    held_since: Option<(MessageId, Instant)>,
 }
 
 impl Caller {
-    pub fn load(records: &Records, now: Instant) -> Caller {
-        let said = Said::load(records);
+    pub fn load(cx: &mut Context, now: Instant) -> Caller {
+        let mut said = Said::load(&cx.records);
+        said.call.is_some().then(|| said.date(cx));
         let look_at = (said.call.is_some() || said.here.is_some()).then_some(now);
-        Caller { said, look_at, sent_at: BTreeMap::new() }
+        Caller { said, look_at, sent_at: BTreeMap::new(), held_since: None }
     }
 }
 
 impl Node {
     /// A look goes through all groups. So it waits for a sweep, however many of them have news.
     pub(in crate::node) fn sweep_own_sos(&mut self) {
-        let (news, cx) = (std::mem::take(&mut self.cx.sos_news), &self.cx);
+        let news = std::mem::take(&mut self.cx.sos_news);
+        news.iter().for_each(|&it| self.spread_closings(it));
+        let cx = &self.cx;
         let is_due = match self.caller.look_at {
             Some(at) => at <= cx.now || !news.is_empty(),
             None => news.into_iter().any(|it| sos::has_open_by(&cx.records, it, cx.me)),
@@ -70,7 +75,9 @@ impl Node {
         let last = self.caller.said.call.take();
         self.caller.said.call = last.filter(|it| self.end_of(&it.sos, &closed).is_none());
 
-        let raised = self.caller.said.raised().map(|it| it.id);
+        self.rule_out_repeat(now, &open);
+        let is_new = self.caller.said.call.as_ref().is_some_and(|it| !it.may_be_repeat);
+        let raised = self.caller.said.raised().filter(|_| is_new).map(|it| it.id);
         let is_heard = |id| open.get(&id).is_some_and(|it| it.iter().any(|it| it.1.is_told));
         if let Some(raised) = raised.filter(|&it| is_heard(it)) {
             for (group, it) in open.values().flatten().filter(|it| it.1.sos.id != raised) {
@@ -104,6 +111,21 @@ impl Node {
         self.caller.said.save(&mut self.cx.records);
     }
 
+    /// A member who is sent a call that they know to have ended answers with its closing, when it is their turn.
+    fn rule_out_repeat(&mut self, now: Now, open: &BTreeMap<MessageId, Shown>) {
+        let Caller { said, held_since, .. } = &mut self.caller;
+        let Some(call) = said.call.as_mut().filter(|it| it.may_be_repeat) else { return };
+        let is_held = |(group, it): &(GroupId, OwnCall)| {
+            let delivery = |&id| self.groups.get(*group).ok()?.delivery(&self.cx, id);
+            it.messages.iter().filter_map(delivery).any(|it| !it.holders.is_empty())
+        };
+        held_since.take_if(|it| it.0 != call.sos.id);
+        if open.get(&call.sos.id).is_some_and(|it| it.iter().any(is_held)) {
+            let since = held_since.get_or_insert((call.sos.id, now.instant)).1;
+            call.may_be_repeat = (now.instant - since).as_secs() < tuning::SOS_GAPS_S.0;
+        }
+    }
+
     /// As history comes back after a lost disk, every old call is open for a moment. So unless the user has raised this one
     /// since, the node goes by itself only by groups that have caught up.
     fn tend_call(&mut self, now: Now, shown: &Shown, has_moved: bool) {
@@ -111,8 +133,8 @@ impl Node {
         let is_raised = self.caller.said.raised().is_some_and(|it| it.id == sos.id);
         let witness = shown.iter().find(|it| it.1.is_standing() && self.has_caught_up(it.0));
         if let Some(&(group, _)) = witness.filter(|_| self.caller.said.trusted().is_none()) {
-            let call =
-                LastCall { sos: sos.clone(), group, origin: Origin::Adopted, spared: Vec::new() };
+            let (sos, origin, spared) = (sos.clone(), Origin::Adopted, Vec::new());
+            let call = LastCall { sos, group, origin, spared, may_be_repeat: false };
             self.caller.said.call = Some(call);
         }
         let is_live =
@@ -148,8 +170,8 @@ impl Node {
             }
         }
         let said = BTreeMap::from_iter(shown.iter().map(|it| (it.0, it.1.is_said)));
-        let is_spared =
-            |group| self.caller.said.call.as_ref().is_some_and(|it| it.spared.contains(&group));
+        let spared = self.caller.said.call.as_ref().map_or(&[][..], |it| &it.spared);
+        let is_spared = |group| self.own_join(group).is_some_and(|it| spared.contains(&it));
         let lacks =
             |group| said.get(&group) != Some(&true) && !is_spared(group) && is_sure(self, group);
         for group in self.sos_audience_among(now, lacks) {

@@ -68,6 +68,7 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
 pub fn undo(records: &mut Records, group: GroupId, message: &Message, place: Place) -> bool {
     let Some(sos) = message.sos() else { return false };
     records.erase_all(&key(group, sos, place, false));
+    sos.step.closes().then(|| records.erase_all(&ended().and(stub(sos))));
     true
 }
 
@@ -102,6 +103,7 @@ pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
 pub fn forget_all(records: &mut Records, group: GroupId) {
     records.erase_all(&all(group));
     records.erase_all(&stubs(group));
+    records.erase_all(&old(group));
 }
 
 /// Whether the group has any message of an SOS.
@@ -128,6 +130,33 @@ pub fn unclosed(records: &Records, group: GroupId) -> BTreeSet<Stub> {
 pub fn closed(records: &Records, group: GroupId) -> Vec<Stub> {
     let kept = Call::all(records, group).filter(|it| it.is_closed).map(|it| stub(it.sos()));
     kept.chain(records.scan(&stubs(group), usize::MAX)).collect()
+}
+
+/// One of the user's own groups has closed these. That holds in the others, and outlasts the group.
+pub fn end_everywhere(records: &mut Records, calls: &[Stub]) {
+    for call in calls {
+        (!records.has(&ended().and(call))).then(|| records.put(&ended().and(call), call));
+    }
+}
+
+/// Whether that has been said of a call.
+pub fn has_ended(records: &Records, sos: &Sos) -> bool {
+    records.has(&ended().and(stub(sos)))
+}
+
+/// Those that were open on a disk which was put back, until they are confirmed.
+pub fn of_old_disk(records: &Records, group: GroupId) -> BTreeSet<Stub> {
+    records.scan(&old(group), usize::MAX).into_iter().collect()
+}
+
+/// Adds to them.
+pub fn note_old_disk(records: &mut Records, group: GroupId, calls: &BTreeSet<Stub>) {
+    calls.iter().for_each(|it| records.put(&old(group).and(it), it));
+}
+
+/// Confirms them all.
+pub fn forget_old_disk(records: &mut Records, group: GroupId) {
+    records.erase_all(&old(group));
 }
 
 /// That of a call.
@@ -287,7 +316,7 @@ impl Call {
     /// ledger has said: those whom that left out may be people whom they had removed, and no joiners.
     /// Nor another's word that the user has called, which would then pass for the user's own.
     fn to_pass_on<'a>(&self, present: Present<'a>) -> Option<Words<'a>> {
-        (!self.is_closed).then_some(())?;
+        (!self.is_closed && !has_ended(present.records, self.sos())).then_some(())?;
         let mut words = self.words(present);
         words.retain(|Word { sealed, .. }| {
             sealed.as_ref().is_some_and(|(epoch, _)| {
@@ -344,6 +373,14 @@ impl Call {
 
 fn stubs(group: GroupId) -> Key {
     Key::of(Table::Marker, group).and("closed sos")
+}
+
+fn ended() -> Key {
+    Key::own(Table::Marker).and("ended sos")
+}
+
+fn old(group: GroupId) -> Key {
+    Key::of(Table::Marker, group).and("old sos")
 }
 
 fn all(group: GroupId) -> Key {

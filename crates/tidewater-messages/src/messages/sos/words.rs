@@ -41,6 +41,8 @@ pub struct OwnCall {
     is_confirmed: bool,
     /// Whether it has sent one itself.
     pub is_said: bool,
+    /// The user's messages of it.
+    pub messages: Vec<MessageId>,
     /// Whether some of them will expire.
     pub expires: bool,
     /// Whether it has, and each of those has had half of its time.
@@ -187,6 +189,7 @@ impl<'a> Words<'a> {
             is_told: self.all.iter().any(|it| it.is_of_own_seat(self.present)),
             is_confirmed: self.is_confirmed(),
             is_said,
+            messages: self.callers_messages(),
             expires: self.all.iter().any(|it| it.keep_s().is_some()),
             is_fading: is_said && said().all(is_old),
         }
