@@ -22,4 +22,4 @@ On such a disk a second call from the app rings beside the first for that minute
 
 ## Tests
 
-`sos_aftermath::a_retry_of_a_call_that_has_expired_ends_no_later_one` and `a_new_key_after_a_lost_disk_rings_at_once_and_then_ends_the_earlier_call`. For what is open, `known_issue_a_retry_that_reaches_only_a_later_group_ends_no_later_call`.
+`sos_aftermath::a_retry_of_a_call_that_has_expired_ends_no_later_one` and `a_new_key_after_a_lost_disk_rings_at_once_and_then_ends_the_earlier_call`, and the case `sos/old_key_ends_the_open_call`. For what is open, `known_issue_a_retry_that_reaches_only_a_later_group_ends_no_later_call`.

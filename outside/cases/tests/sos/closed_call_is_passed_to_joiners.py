@@ -19,4 +19,4 @@ faults = unless(not until(lambda: ringing(jo), 15), "Ben's node has rung Jo for 
 ben.post(f"/v1/groups/{river}/leave")
 need(lambda: not ben.is_in(river))
 ben.call("DELETE", f"/v1/groups/{river}")
-verdict(faults + unless(not until(lambda: ringing(ben), 10), "the closed call rings at Ben's once he has deleted River"))
+verdict(faults + unless(not until(lambda: ringing(ben), 10), "the call rings at Ben's once he has deleted River"))
