@@ -28,7 +28,7 @@ The seat may have been the user's before the block, or the block lifted since.
 | Make a request of each seat that names an earlier card | Built. In 7 of the swarm's first 100 stories a blocked person's waiting invitation appeared after the loss |
 | **Hide it if a copy has the word on all groups, else make a request** | Chosen. Nothing is left or erased, and to lift the block shows it as a request |
 
-A first version vouched for a colleague's seat before the blocks were back, and so let a blocked one in for good (seeds 16 and 158). A second waited for one copy, but the blocked person's own is from before the block (799). Now a seat from before the loss is the user's only for now, until its doubt has ended.
+A first version vouched for a colleague's seat before the blocks were back, and so let a blocked one in for good (seeds 16 and 158). A second waited for one copy, but the blocked person's own is from before the block (799). Now a seat from before the loss is the user's only for now, until its doubt has ended, or that of all the user's groups. Without the latter, an invitation to an old card was provisional long after the loss (53).
 
 ## A leave that comes back
 

@@ -28,7 +28,8 @@ const SHIFTS: [[NodeIndex; 2]; 2] = [[1, 2], [3, 4]];
 const OTHERS: [NodeIndex; 3] = [5, 6, 7];
 const NODES: NodeIndex = 8;
 /// Each of these has shown a bug.
-const KEPT_SEEDS: [u64; 13] = [33, 46, 70, 83, 158, 375, 490, 671, 734, 799, 831, 912, 1086];
+const KEPT_SEEDS: [u64; 15] =
+    [33, 46, 53, 70, 83, 158, 375, 490, 544, 671, 734, 799, 831, 912, 1086];
 /// Only the user and someone who is out for cause have this text, so it is never saved.
 const IN_VAIN: &str = "in vain";
 

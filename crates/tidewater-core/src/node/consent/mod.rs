@@ -40,6 +40,8 @@ pub struct Consent {
     me: PersonId,
     /// This node's, which changes when it finds that it has lost something.
     card: CardTag,
+    /// The last with which all of the user's groups have been out of doubt.
+    recovered: Option<CardTag>,
     words: BTreeMap<GroupId, Word>,
     /// The greatest change of those since the settings backup last asked.
     change: Option<Change>,
@@ -64,6 +66,7 @@ impl Consent {
             me: cx.me,
             card: cx.own.profile().card,
             words: cx.records.scan(&words_key(), usize::MAX).into_iter().collect(),
+            recovered: cx.records.get(&recovered_key()),
             change: None,
             blocks: Blocks::load(&cx.records),
             dismissals: Dismissals::load(&cx.records),
@@ -324,8 +327,23 @@ impl Consent {
         let is_coming_back = group.is_in_doubt() || !group.seats(self.me);
         let firm = groups.iter().filter(|it| !it.is_in_doubt());
         cx.lives.has_lost_one()
+            && self.recovered != Some(self.card)
             && (is_coming_back || self.lacks_colleague_in(cx, firm, group))
             && !group.was_invited_by_card(self.me, self.card)
+    }
+
+    /// Ends that time, once the user has groups again and none is in doubt.
+    fn note_recovery(&mut self, cx: &mut Context, groups: &Groups) {
+        let mut own =
+            groups.iter().filter(|it| it.is_own() && it.seats(self.me) && it.size() > 1).peekable();
+        if cx.lives.has_lost_one()
+            && self.recovered != Some(self.card)
+            && own.peek().is_some()
+            && own.all(|it| !it.is_in_doubt())
+        {
+            self.recovered = Some(self.card);
+            cx.records.put(&recovered_key(), &self.card);
+        }
     }
 
     /// The user is about to block someone, which changes nothing in the groups that are theirs just now.
@@ -362,9 +380,14 @@ impl Consent {
         }
         self.review_dismissals(cx, groups);
         self.follow_all(cx, groups);
+        self.note_recovery(cx, groups);
         self.decline(cx, groups);
         self.erase_hidden(cx, groups);
     }
+}
+
+fn recovered_key() -> Key {
+    Key::own(Table::Doubt).and("recovered consent")
 }
 
 fn words_key() -> Key {
