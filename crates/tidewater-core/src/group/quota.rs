@@ -100,6 +100,7 @@ impl Quota {
     /// The user has done something in the group, in a seat of this generation.
     pub fn touch(&mut self, records: &mut Records, generation: u32) {
         self.consent_level = ConsentLevel::Touched;
+        (!self.is_own).then(|| self.set_own(records, true));
         if self.touched_seat < Some(generation) {
             self.touched_seat = Some(generation);
             records.put(&touched_key(self.group), &generation);

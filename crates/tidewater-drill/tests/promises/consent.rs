@@ -323,3 +323,20 @@ fn an_event_says_when_a_group_is_a_request_no_more() {
     let events = mesh.events(SAM, base).into_iter().map(|it| format!("{it:?}"));
     assert_eq!(Vec::from_iter(events.filter(|it| it.starts_with("Request"))), ["Request(false)"]);
 }
+
+#[test]
+fn a_returner_who_removes_someone_of_their_first_join_keeps_the_group() {
+    let mut mesh = Script::start(3);
+    let group = mesh.command(1, |node, now| node.create_group(now, "Team"));
+    let cards = [SAM, 2].map(|it| mesh.card(it));
+    mesh.command(1, |node, now| node.add(now, group, &cards));
+    mesh.converge(group, 0..3);
+    mesh.remove(SAM, group, SAM);
+    mesh.run_for(secs(5));
+    mesh.add(1, group, SAM);
+    mesh.converge(group, 0..3);
+    mesh.command(SAM, |node, now| node.accept(now, group));
+    mesh.remove(SAM, group, 2);
+    mesh.run_for(secs(5));
+    assert!(is_own(&mesh, group));
+}

@@ -52,6 +52,11 @@ impl Word {
         self.accepted.max(self.vouched)
     }
 
+    /// Whether a seat is the user's by nothing that they have done: not even by an accepted one that someone else has ended.
+    pub fn is_only_given(&self) -> bool {
+        self.vouched > self.accepted && (self.accepted.is_none() || self.given_up.is_some())
+    }
+
     /// That of the last seat that was given up, if the group was deleted with it.
     pub fn deleted_seat(&self) -> Option<u32> {
         self.given_up.filter(|it| it.is_deleted).map(|it| it.generation)

@@ -55,7 +55,7 @@ pub struct Row {
 }
 
 /// Notes the end of a ledger in which nobody else stands, or whose members have yet to hear this node's leave.
-/// Says whether that is news.
+/// Says whether that is news, and has the removal of someone else.
 pub fn note(cx: &mut Context, book: &LedgerStore, is_unheard: bool) -> bool {
     let (group, is_alone) = (book.group(), book.seats().standing().iter().all(|&it| it == cx.me));
     if !is_alone && book.seats().stands(cx.me) {
@@ -85,7 +85,7 @@ pub fn note(cx: &mut Context, book: &LedgerStore, is_unheard: bool) -> bool {
     updates.reverse();
     let row = Row { group, tail: Tail { ended, updates }, stamp: cx.unix_s, is_due: false };
     cx.records.put(&key(group), &row);
-    true
+    !row.tail.is_bare_leave(cx.me)
 }
 
 /// The latest tails, as many as a copy has room for. A bare leave comes last, and is erased unless the

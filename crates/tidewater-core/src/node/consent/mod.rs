@@ -18,7 +18,7 @@
 pub mod blocks;
 mod dismissals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use dismissals::erase;
 
@@ -43,21 +43,25 @@ pub struct Consent {
     /// The last with which all of the user's groups have been out of doubt.
     recovered: Option<CardTag>,
     words: BTreeMap<GroupId, Word>,
-    /// The greatest change of those since the settings backup last asked.
-    change: Option<Change>,
+    /// The greatest change of each since the settings backup last asked.
+    changes: BTreeMap<GroupId, Change>,
+    /// The groups that have become the user's since the last sweep, and have yet to act on that.
+    unsettled: BTreeSet<GroupId>,
     pub blocks: Blocks,
     dismissals: Dismissals,
     /// How many of [`Context::images_found`] it has acted on.
     images_found: u32,
 }
 
-/// What a lost disk would undo, unless the settings backup has it. Lesser changes can wait.
+/// What a lost disk would undo, unless the settings backup has it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Change {
     /// A seat has become the user's, and they have done nothing for that.
     Vouched,
+    Detail,
+    /// A request.
     Accepted,
-    GivenUp,
+    Deleted,
 }
 
 impl Consent {
@@ -67,7 +71,8 @@ impl Consent {
             card: cx.own.profile().card,
             words: cx.records.scan(&words_key(), usize::MAX).into_iter().collect(),
             recovered: cx.records.get(&recovered_key()),
-            change: None,
+            changes: BTreeMap::new(),
+            unsettled: BTreeSet::new(),
             blocks: Blocks::load(&cx.records),
             dismissals: Dismissals::load(&cx.records),
             images_found: 0,
@@ -257,8 +262,8 @@ impl Consent {
         &self.words
     }
 
-    pub fn take_change(&mut self) -> Option<Change> {
-        self.change.take()
+    pub fn take_changes(&mut self) -> BTreeMap<GroupId, Change> {
+        std::mem::take(&mut self.changes)
     }
 
     fn put(&mut self, cx: &mut Context, id: GroupId, word: Word, change: Option<Change>) {
@@ -266,7 +271,8 @@ impl Consent {
         if word != (Word { stamp, ..self.word(id) }) {
             self.words.insert(id, word);
             cx.records.put(&words_key().and(id.0), &(id, word));
-            self.change = self.change.max(change);
+            let change = change.unwrap_or(Change::Detail);
+            self.changes.entry(id).and_modify(|it| *it = change.max(*it)).or_insert(change);
         }
     }
 
@@ -276,7 +282,13 @@ impl Consent {
     }
 
     /// The user has done something in a group.
-    pub fn accept(&mut self, cx: &mut Context, groups: &mut Groups, id: GroupId) {
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        groups: &mut Groups,
+        id: GroupId,
+        was_request: bool,
+    ) {
         let Ok(group) = groups.get(id) else { return };
         let mut word = Word { stamp: cx.unix_s, ..self.word_on(group) };
         word.accepted = word.accepted.max(self.generation(group));
@@ -284,8 +296,8 @@ impl Consent {
             word.given_up.iter_mut().for_each(|it| it.is_over = true);
             replay::forget_leave(cx, id);
         }
-        self.put(cx, id, word, (!group.is_own()).then_some(Change::Accepted));
-        self.follow(cx, groups, id);
+        self.put(cx, id, word, was_request.then_some(Change::Accepted));
+        self.follow(cx, groups, id, false);
     }
 
     /// The user leaves a group, or deletes it.
@@ -295,11 +307,17 @@ impl Consent {
             group.seat_of(self.me).map_or((0, UpdateId([0; _])), |it| (it.generation, it.join));
         let mut word = self.word_on(group);
         word.give_up(cx.unix_s, seat, is_deleted);
-        self.put(cx, group.id(), Word { stamp: cx.unix_s, ..word }, Some(Change::GivenUp));
+        self.put(
+            cx,
+            group.id(),
+            Word { stamp: cx.unix_s, ..word },
+            is_deleted.then_some(Change::Deleted),
+        );
     }
 
     /// Makes lasting what holds for a group's seat just now, and tells of a change in whether it is the user's.
-    fn follow(&mut self, cx: &mut Context, groups: &mut Groups, id: GroupId) {
+    /// A seat that `is_new` has its own events.
+    fn follow(&mut self, cx: &mut Context, groups: &mut Groups, id: GroupId, is_new: bool) {
         self.card = cx.own.profile().card;
         let Ok(group) = groups.get(id) else { return };
         self.delete_again(cx, group);
@@ -312,12 +330,15 @@ impl Consent {
         }
         self.put(cx, id, Word { stamp: cx.unix_s, ..word }, change);
         debug_assert!(!is_own || self.is_own(cx, groups, group), "to note a seat changes nothing");
+        if change.is_some() || is_own && !group.is_own() {
+            self.unsettled.insert(id);
+        }
         if group.is_own() != is_own {
-            if !self.hides(group) {
+            if !self.hides(group) && !is_new {
                 cx.records.emit_latest(id, "request", Happening::Request(!is_own));
             }
             groups.place(cx, self, id);
-            groups.with(cx, id, |group, cx| group.set_own(cx, is_own));
+            groups.set_own(cx, id, is_own);
         }
     }
 
@@ -365,12 +386,26 @@ impl Consent {
 
     /// [Follows](Consent::follow) the groups in which this node's seat has just changed.
     pub fn follow_new_seats(&mut self, cx: &mut Context, groups: &mut Groups) {
-        groups.take_reseated().into_iter().for_each(|id| self.follow(cx, groups, id));
+        groups.take_reseated().into_iter().for_each(|id| self.follow(cx, groups, id, true));
     }
 
     /// The same for all.
     pub fn follow_all(&mut self, cx: &mut Context, groups: &mut Groups) {
-        groups.ids().into_iter().for_each(|id| self.follow(cx, groups, id));
+        groups.ids().into_iter().for_each(|id| self.follow(cx, groups, id, false));
+    }
+
+    /// Lifts the bounds on the groups that a lost disk had accepted, and has those that were given act as the user's.
+    fn settle_own(&mut self, cx: &mut Context, groups: &mut Groups) {
+        let given = std::mem::take(&mut self.unsettled);
+        for id in groups.ids() {
+            let Ok(group) = groups.get(id) else { continue };
+            let (word, touched) = (self.word(id), group.touched_seat());
+            if let Some(seat) = word.accepted.filter(|&it| Some(it) > touched && group.is_own()) {
+                groups.with(cx, id, |group, cx| group.recall_touch(cx, seat));
+            } else if given.contains(&id) && touched < self.generation(group) {
+                groups.settle(cx, id);
+            }
+        }
     }
 
     /// Follows all groups, leaves those that are hidden, and erases those that need nothing more from this node.
@@ -380,6 +415,7 @@ impl Consent {
         }
         self.review_dismissals(cx, groups);
         self.follow_all(cx, groups);
+        self.settle_own(cx, groups);
         self.note_recovery(cx, groups);
         self.decline(cx, groups);
         self.erase_hidden(cx, groups);

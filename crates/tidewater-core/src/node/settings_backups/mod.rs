@@ -1,8 +1,8 @@
 //! This node's own [settings backup](crate::settings_backup): noting what the user does, leaving copies of that with
 //! its *backup holders*, and acting on those that come back.
 //!
-//! Copies follow from the state. They go whenever what they would say, or who is fit to hold them, differs from what has
-//! been acknowledged. What the user does only says how soon that is looked at.
+//! A block, a report, a deletion or a tail is on no other disk. Copies with any of those follow from the state: they go
+//! whenever what they would say, or who is fit to hold them, differs from what has been acknowledged.
 
 mod old_copies;
 
@@ -99,17 +99,21 @@ pub struct SettingsBackups {
     backup_holders: BackupHolders,
     /// Those who were last sent a copy. Nobody else's answer counts.
     asked: Vec<PersonId>,
-    /// When copies next go to those who lack the latest, and how many tries have found too few holders.
-    due_at: Instant,
-    tries: u32,
+    /// When copies next go out, unless all backup holders have the latest; and the wait after that.
+    due_at: Option<Instant>,
+    wait: Duration,
+    /// How often that wait has been at its longest, so that others are asked each time.
+    turns: u64,
     /// How many people were fit to hold one, when there were last too few holders.
     fit: usize,
-    /// Whether there is news that is not to wait for leisure, though the last copies are acknowledged.
-    is_changed: bool,
+    /// When to see whether a colleague's group is still the user's without their having done anything there.
+    vouched_due_at: Option<Instant>,
     /// Whether the next copies go out even if the air is short.
     is_pressing: bool,
-    /// When the copies so far will have been paid off at [`tuning::SETTINGS_BACKUP_BYTES_PER_S`].
-    paid_at: Instant,
+    /// Whether the last had anything that is on no other disk.
+    is_unique: bool,
+    /// How long the last copies take at [`tuning::SETTINGS_BACKUP_BYTES_PER_S`].
+    rest: Duration,
     /// Answers that a sync has yet to make true, each of the life in which it was given.
     answers: BTreeMap<PersonId, (SyncMark, Life, Deposit)>,
     /// Those whom the user has blocked or unblocked in this run, which is later than any copy.
@@ -144,11 +148,13 @@ impl SettingsBackups {
             safe: Safe::load(records),
             backup_holders: records.get(&key("trustees")).unwrap_or_default(),
             asked: Vec::new(),
-            due_at: now + tuning::SETTINGS_BACKUP_LEISURE,
-            tries: 0,
+            due_at: Some(now + tuning::SETTINGS_BACKUP_LEISURE),
+            wait: tuning::SETTINGS_BACKUP_WAITS.0,
+            turns: 0,
             fit: usize::MAX,
-            paid_at: now,
-            is_changed: false,
+            vouched_due_at: None,
+            is_unique: false,
+            rest: Duration::ZERO,
             is_pressing: false,
             answers: BTreeMap::new(),
             decided: BTreeSet::new(),
@@ -168,13 +174,13 @@ impl SettingsBackups {
 
     /// Something is worth copies as soon as there is air for them.
     fn hasten(&mut self, now: Instant) {
-        (self.due_at, self.tries) = (self.due_at.min(now), 0);
+        (self.due_at, self.wait) = (Some(now), tuning::SETTINGS_BACKUP_WAITS.0);
     }
 
     /// The user has marked an entry, and may mark more.
     pub fn send_soon(&mut self, now: Instant) {
-        let at = self.paced(now + tuning::SETTINGS_BACKUP_WAITS.0);
-        (self.due_at, self.is_changed) = (self.due_at.min(at), true);
+        let at = now + tuning::SETTINGS_BACKUP_WAITS.0.max(self.rest);
+        self.due_at = Some(self.due_at.map_or(at, |it| it.min(at)));
     }
 
     /// The user has blocked someone, or unblocked them.
@@ -203,8 +209,17 @@ impl SettingsBackups {
                 if self.backup_holders.get(&peer).is_some_and(|it| it.0 != life) {
                     self.backup_holders.remove(&peer);
                     cx.records.put(&key("trustees"), &self.backup_holders);
-                    self.send_soon(cx.now);
+                    if self.is_unique {
+                        self.send_soon(cx.now)
+                    } else {
+                        self.send_at_leisure(cx.now)
+                    }
                 }
+            }
+            Frame::Bulletin(_)
+                if cx.spread.has_chosen(peer) && !papers::has_heard(&cx.records, peer) =>
+            {
+                self.send_at_leisure(cx.now);
             }
             Frame::SettingsBackup(life, deposit) if !cx.organisation.is_revoked(peer) => {
                 if let Some(answer) = self.on_deposit(cx, groups, consent, (peer, *life), deposit) {
@@ -246,8 +261,11 @@ impl SettingsBackups {
     /// One who is only down may be asleep, and is replaced at leisure.
     pub fn review_holders(&mut self, cx: &Context, groups: &Groups) {
         if self.backup_holders.keys().any(|&it| !groups.is_with(cx.me, it)) {
-            self.hasten(cx.now);
-        } else if self.tries > 0 && self.asked.is_empty() {
+            if self.is_unique { self.hasten(cx.now) } else { self.send_at_leisure(cx.now) }
+        } else if self.is_unique
+            && self.backup_holders.len() < tuning::BACKUP_HOLDERS
+            && self.asked.is_empty()
+        {
             let fit = cx.view().in_reach().filter(|&it| is_fit(cx, groups, &self.own, it)).count();
             (std::mem::replace(&mut self.fit, fit) < fit).then(|| self.hasten(cx.now));
         }
@@ -255,20 +273,33 @@ impl SettingsBackups {
 
     /// Sends what is due.
     pub fn poll(&mut self, cx: &mut Context, groups: &Groups, consent: &mut Consent) {
-        match consent.take_change() {
-            Some(Change::GivenUp) => self.insist(cx.now),
-            Some(Change::Accepted) => self.hasten(cx.now),
-            // Others can make any number of those.
-            Some(Change::Vouched) if self.paced(cx.now) == cx.now => self.hasten(cx.now),
-            Some(Change::Vouched) => self.send_soon(cx.now),
-            None => {}
+        for (id, change) in consent.take_changes() {
+            match change {
+                Change::Deleted => self.insist(cx.now),
+                Change::Accepted => self.hasten(cx.now),
+                Change::Detail => {}
+                Change::Vouched => {
+                    // Others can make any number of those, so long copies keep to their rate.
+                    let rest = self.rest.saturating_sub(tuning::SETTINGS_BACKUP_LEISURE);
+                    self.vouched_due_at
+                        .get_or_insert(cx.now + tuning::SETTINGS_BACKUP_WAITS.0 + rest);
+                    continue;
+                }
+            }
+            let notes = self.own.groups.entry(id).or_default();
+            notes.stamp = cx.unix_s;
+            cx.records.put(&key("group").and(id.0), &(id, notes));
+            self.send_at_leisure(cx.now);
         }
-        if std::mem::take(&mut cx.has_new_tail) {
-            self.insist(cx.now);
+        let is_vouched_due = self.vouched_due_at.take_if(|at| *at <= cx.now).is_some();
+        if std::mem::take(&mut cx.has_new_tail)
+            || is_vouched_due && consent.words().values().any(|it| it.is_only_given())
+        {
+            self.hasten(cx.now);
         }
         self.safe.poll(cx);
         let has_air = || cx.view().has_room(Demand::Deferrable) && !cx.view().is_congested();
-        if self.due_at <= cx.now && (self.is_pressing || has_air()) {
+        if self.due_at.is_some_and(|at| at <= cx.now) && (self.is_pressing || has_air()) {
             self.is_pressing = false;
             self.send(cx, groups, consent);
         }
@@ -317,8 +348,9 @@ impl SettingsBackups {
             Deposit::Kept(id) if self.asked.contains(&peer) => {
                 self.asked.retain(|&it| it != peer);
                 self.backup_holders.insert(peer, (life, *id));
-                if self.asked.is_empty() && self.due_at > cx.now && !self.is_changed {
-                    self.rest_until_next(cx.now);
+                if self.asked.is_empty() && self.due_at > Some(cx.now) {
+                    (self.due_at, self.wait) = (None, tuning::SETTINGS_BACKUP_WAITS.0);
+                    self.send_at_leisure(cx.now);
                 }
                 cx.records.put(&key("trustees"), &self.backup_holders);
             }
@@ -379,11 +411,13 @@ impl SettingsBackups {
         cx.records.put(&key("report").and(person.0), &(person, &report));
         reported::note(&mut cx.records, person, report.is_blocked);
         self.own.reports.insert(person, report);
+        self.send_at_leisure(cx.now);
     }
 
     fn put_block(&mut self, cx: &mut Context, person: PersonId, block: Block) {
         cx.records.put(&key("block").and(person.0), &(person, &block));
         self.own.blocks.insert(person, block);
+        self.send_at_leisure(cx.now);
     }
 
     fn raise(&mut self, cx: &mut Context, id: GroupId, notes: Notes) -> bool {
@@ -391,21 +425,13 @@ impl SettingsBackups {
         let is_new = own.merge(notes);
         if is_new {
             cx.records.put(&key("group").and(id.0), &(id, own));
+            self.send_at_leisure(cx.now);
         }
         is_new
     }
 
-    /// That time, or the first after it at which the copies so far leave credit for more.
-    fn paced(&self, at: Instant) -> Instant {
-        at + (self.paid_at - at).saturating_sub(tuning::SETTINGS_BACKUP_CREDIT)
-    }
-
-    /// All who were asked have the latest copy.
-    fn rest_until_next(&mut self, now: Instant) {
-        self.due_at = self.paced(now + tuning::SETTINGS_BACKUP_LEISURE);
-        if self.backup_holders.len() >= tuning::BACKUP_HOLDERS {
-            self.tries = 0;
-        }
+    fn send_at_leisure(&mut self, now: Instant) {
+        self.due_at.get_or_insert(now + tuning::SETTINGS_BACKUP_LEISURE.max(self.rest));
     }
 
     /// Sends the latest copy to the backup holders who lack it, and to colleagues in reach in place of those who are gone.
@@ -425,10 +451,14 @@ impl SettingsBackups {
         let past: Past = (tails, codec::fitting(shown, room));
         let has_any =
             own != SettingsBackup::default() || rest != Rest::default() || !past.0.is_empty();
-        let copy_for = |cx: &Context, backup_holder| {
-            Bytes::from(
+        self.is_unique = !(own.blocks.is_empty() && own.reports.is_empty() && past.0.is_empty())
+            || own.words.values().any(|it| it.deleted_seat().is_some());
+        let short = old_copies::Short::of(cx.me, &own, (&heard, &rest, &past));
+        let copy_for = |cx: &Context, backup_holder| match &short {
+            Some(short) => short.seal(&cx.identity, backup_holder),
+            None => Bytes::from(
                 cx.identity.seal_for_self(LABEL, &(backup_holder, &own, &heard, &rest, &past)),
-            )
+            ),
         };
         let is_fit = |it| is_fit(cx, groups, &self.own, it);
         self.backup_holders.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
@@ -436,27 +466,35 @@ impl SettingsBackups {
             cx.view().in_reach().filter(|&it| is_fit(it) && !self.backup_holders.contains_key(&it)),
         );
         self.fit = self.backup_holders.len() + others.len();
-        others.sort_by_cached_key(|it| codec::hash::<8, _>("trustee", &(cx.me, it, self.tries)));
+        others.sort_by_cached_key(|it| {
+            codec::hash::<8, _>("trustee", &(cx.me, it, self.wait.as_secs() + self.turns))
+        });
         others.truncate(tuning::BACKUP_HOLDERS.saturating_sub(self.backup_holders.len()));
         // A whole site begins together, and its first copies would fill its link for seconds.
-        let is_early = |it: &mut PersonId| self.tries == 0 && cx.view().is_abroad(*it);
+        let is_early = |it: &mut PersonId| {
+            self.wait == tuning::SETTINGS_BACKUP_WAITS.0 && cx.view().is_abroad(*it)
+        };
         let is_put_off = others.extract_if(.., is_early).count() > 0;
         let behind =
             self.backup_holders.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
         self.asked = behind.map(|(&it, _)| it).chain(others).filter(|_| has_any).collect();
-        let bytes = codec::encode(&(&own, &rest, &past)).len() * self.asked.len();
-        let cost = Duration::from_secs((bytes / tuning::SETTINGS_BACKUP_BYTES_PER_S) as u64);
-        self.paid_at = self.paid_at.clamp(cx.now, cx.now + tuning::SETTINGS_BACKUP_CREDIT) + cost;
+        let bytes = short
+            .as_ref()
+            .map_or_else(|| codec::encode(&(&own, &rest, &past)).len(), |it| it.bytes());
+        self.rest = Duration::from_secs(
+            (bytes * tuning::BACKUP_HOLDERS / tuning::SETTINGS_BACKUP_BYTES_PER_S) as u64,
+        );
         let is_done = self.asked.is_empty() && self.backup_holders.len() >= tuning::BACKUP_HOLDERS;
-        let wait = tuning::SETTINGS_BACKUP_WAITS.0.saturating_mul(2u32.saturating_pow(self.tries));
-        let wait = wait.min(tuning::SETTINGS_BACKUP_LEISURE);
-        self.due_at =
-            self.paced(cx.now + wait + wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64);
-        (self.tries, self.is_changed) = (self.tries.saturating_add(1), false);
-        if is_done || !has_any {
-            self.tries = 0;
-            self.rest_until_next(cx.now);
-        }
+        // A new shift takes no copy until it has accepted the group, so the first tries are quick.
+        let is_unheld = self.is_unique
+            && self.backup_holders.is_empty()
+            && self.wait < tuning::SETTINGS_BACKUP_LEISURE;
+        let wait = if is_unheld { self.wait } else { self.wait.max(self.rest) }
+            + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
+        self.due_at = (!is_done && has_any).then_some(cx.now + wait);
+        self.is_unique.then(|| self.send_at_leisure(cx.now));
+        self.turns += u64::from(self.wait == tuning::SETTINGS_BACKUP_LEISURE);
+        self.wait = (2 * self.wait).min(tuning::SETTINGS_BACKUP_LEISURE);
         for backup_holder in self.asked.clone() {
             say(
                 cx,

@@ -1,4 +1,5 @@
-//! The copies that releases 0.2.0 to 0.4.0 left with their backup holders.
+//! The copies that releases 0.2.0 to 0.4.0 left with their backup holders. That form is shorter, so it is still
+//! written where it says everything.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,59 @@ type OldNotes = (Option<u32>, Option<u32>, ReadMarks, u64);
 type Past = (Vec<(GroupId, PersonId, u32)>, Vec<(GroupId, Tail)>, Vec<bygones::Count>);
 /// A copy may end after any part, and the rest is then empty.
 type Old = (PersonId, (Blocks, BTreeMap<GroupId, OldNotes>, Blocks), Heard, Rest, Past);
+
+/// A copy in that form, but for its backup holder.
+pub struct Short<'a> {
+    own: (&'a Blocks, BTreeMap<GroupId, OldNotes>, &'a Blocks),
+    heard: &'a Heard,
+    rest: &'a Rest,
+    past: Past,
+}
+
+impl<'a> Short<'a> {
+    /// It has no room for a seat that is only given, deleted or declined, nor for a leave that no member has. And a block in it
+    /// would not be known to come with all words.
+    pub fn of(
+        me: PersonId,
+        own: &'a SettingsBackup,
+        (heard, rest, past): (&'a Heard, &'a Rest, &super::Past),
+    ) -> Option<Short<'a>> {
+        let is_plain = |it: &Word| {
+            !it.is_only_given()
+                && it.declined.is_none()
+                && it.given_up.is_none_or(|it| !it.is_deleted && !it.is_over)
+        };
+        let has_leave = past.0.iter().flat_map(|it| &it.1.ended).any(|it| it.0 == me);
+        (own.blocks.is_empty() && !has_leave && own.words.values().all(is_plain)).then_some(())?;
+        let mut groups = BTreeMap::from_iter(
+            own.words.iter().map(|(&id, it)| (id, (it.accepted, None, ReadMarks::new(), it.stamp))),
+        );
+        for (&id, notes) in &own.groups {
+            let entry = groups.entry(id).or_default();
+            (entry.2, entry.3) = (notes.read.clone(), notes.stamp);
+        }
+        let past = (Vec::new(), past.0.clone(), past.1.clone());
+        Some(Short { own: (&own.blocks, groups, &own.reports), heard, rest, past })
+    }
+
+    /// About what it takes.
+    pub fn bytes(&self) -> usize {
+        codec::encode(&(&self.own, self.rest, &self.past)).len() - 4
+    }
+
+    /// It ends before the parts that are empty.
+    pub fn seal(&self, identity: &Identity, holder: PersonId) -> Bytes {
+        let (start, has_past) =
+            ((holder, &self.own, self.heard), !self.past.1.is_empty() || !self.past.2.is_empty());
+        Bytes::from(if has_past {
+            identity.seal_for_self("keepsake", &(start, self.rest, &self.past))
+        } else if *self.rest != Rest::default() {
+            identity.seal_for_self("keepsake", &(start, self.rest))
+        } else {
+            identity.seal_for_self("keepsake", &start)
+        })
+    }
+}
 
 /// An empty list is one zero, so zeros stand for the parts that a copy lacks.
 pub fn open(identity: &Identity, copy: &Bytes) -> Option<Contents> {
