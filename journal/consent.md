@@ -6,7 +6,7 @@ So after one lost disk a removed member read on, a group was left or erased unas
 ## The design
 
 - **One word for each group** ([`Word`](../crates/tidewater-messages/src/settings_backup/word.rs)), which the backup copies as it is. **One test** of it, `Consent::is_own`. The quota, joiners, backup holders, alarms and the SOS go by that, and a change logs an event.
-- **Copies follow from the state.** Every ten minutes, and when a holder leaves, what would be sent is compared with what is acknowledged. What the user does only brings that forward.
+- **Copies with anything that no other disk has follow from the state.** Every ten minutes, and when a holder leaves, what would be sent is compared with what is acknowledged. What the user does only brings that forward.
 - **What is recalled signs no leave.** It replays the user's own signed one, hides, or asks. It erases only a group whose deleted seat has ended, since the user has asked for just that.
 
 ## How to name a seat
@@ -35,9 +35,15 @@ A first version vouched for a colleague's seat before the blocks were back, and 
 To sign it anew would be to leave unasked, and could put out guests. To replay it at any time would throw out someone who has since worked there for days. So it is replayed only if its copy comes during the doubt. Otherwise the group is a request, until one tap.
 A first version then forgot that the seat had been deleted, and an older copy made it the user's again (375).
 
-## Pacing
+## When copies go
 
-Retries had waited as long as the last copies took at 5 bytes a second, which is 12 minutes with one tail. A new shift that accepted five seconds after the first try had no copy for that long. All copies now draw on one budget with an hour's credit.
+The first version sent every copy by the state, drew all on one budget, had one new format, and logged the event at each acceptance. Those few datagrams and syncs moved the course of every simulated run, and seven fault tests then met known faults of the network, which their seeds had passed by.
+Those faults are still there. But a fix of a rare path has no need to touch the common one, so that is again as 0.4.0 had it: the same holders, moments and lengths. [The patch](sooner-settings-backups.patch) leads back to the first version.
+
+So copies follow from the state only once they have a block, a report, a deletion or a tail. Otherwise a holder who has left is replaced in ten minutes, and one who is only down is not. A group that the user has accepted and never written in can then be a request after a loss.
+A colleague's group that is not accepted, and a leave that is not heard, are sent after ten seconds.
+
+Retries wait as long as the last copies took at 5 bytes a second, which is 12 minutes with one tail. A new shift that accepted five seconds after the first try had no copy for that long. So while nobody holds one, the first tries are quick.
 
 ## Random stories
 

@@ -12,7 +12,7 @@ The backup had only accepted seats. A seat was also noted only at the next sweep
 
 ## Fix
 
-It is noted with the frame that brings it, and is backed up at once.
+It is noted with the frame that brings it, and is backed up ten seconds later.
 
 ## Cost
 

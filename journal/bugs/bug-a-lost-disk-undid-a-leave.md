@@ -16,7 +16,7 @@ The signed leave is in the tail until a member has it, and is taken again. If it
 
 ## Cost
 
-A leave sends the backup at once.
+A leave that nobody has heard for ten seconds sends the backup.
 
 ## Test
 

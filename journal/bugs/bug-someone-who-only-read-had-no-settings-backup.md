@@ -16,7 +16,7 @@ Both sides ask whether the group is the user's. [The design](../consent.md) has 
 
 ## Cost
 
-Each member of a colleague's new group sends three copies of its backup, when there is air.
+Each member of a colleague's new group who does not open it sends three copies of its backup, when there is air.
 
 ## Test
 

@@ -12,11 +12,11 @@ The group stopped being a request with no event.
 
 ## Fix
 
-Each such change logs a `request` event, and a copy is acted on as it arrives.
+Each such change that no command or seat brings logs a `request` event, and a copy is acted on as it arrives.
 
 ## Cost
 
-One event for each group that becomes the user's.
+One event for each group that comes back.
 
 ## Test
 

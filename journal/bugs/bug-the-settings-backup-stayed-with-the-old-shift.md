@@ -12,11 +12,11 @@ Holders were chosen only when the content changed. Retries also came to ask the 
 
 ## Fix
 
-Holders are reviewed at each change of members, and all is compared every ten minutes, which replaces one who is down. One budget paces all copies.
+Holders are reviewed at each change of members, and a backup with a block, a report, a deletion or a tail is compared every ten minutes, which replaces one who is down.
 
 ## Cost
 
-An idle node makes one copy in memory every ten minutes, and sends none. Retries may run 18 KB ahead of their 5 bytes a second.
+Such a node makes one copy in memory every ten minutes, and sends none.
 
 ## Test
 

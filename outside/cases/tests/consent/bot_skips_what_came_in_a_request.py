@@ -12,9 +12,10 @@ from harness.case import CONTROL, need, unless, verdict
 from harness.teams import people, settle
 
 ana, bot = people("Ana", "Bot")
-g = ana.found("River")
-ana.post(f"/v1/groups/{g}/members", {"cards": [bot.card()]})
-settle(g, ana, bot)
+base, g = ana.found("Base"), ana.found("River")
+for group in (base, g):
+    ana.post(f"/v1/groups/{group}/members", {"cards": [bot.card()]})
+    settle(group, ana, bot)
 if CONTROL:
     bot.post(f"/v1/groups/{g}/accept")
 with subprocess.Popen([sys.executable, "examples/ping_bot.py", bot.data]) as program:
@@ -23,7 +24,7 @@ with subprocess.Popen([sys.executable, "examples/ping_bot.py", bot.data]) as pro
         need(lambda: bot.has(ping))
         time.sleep(3)
         was_silent = CONTROL or bot.view(g)["is_request"]
-        bot.post(f"/v1/groups/{g}/accept")
+        bot.post(f"/v1/groups/{base}/accept")  # Ana is a colleague now.
         has_answered = ana.comes_to_read("pong one", 60)
     finally:
         program.terminate()

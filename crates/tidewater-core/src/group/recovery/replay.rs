@@ -122,6 +122,13 @@ pub fn forget_leave(cx: &mut Context, group: GroupId) {
     }
 }
 
+/// Whether a group's has this node's leave.
+pub fn has_leave(cx: &Context, group: GroupId) -> bool {
+    cx.records
+        .get::<Row>(&key(group))
+        .is_some_and(|it| it.tail.ended.iter().any(|seat| seat.0 == cx.me))
+}
+
 /// Whether a group has one to take.
 pub fn is_due(records: &Records, group: GroupId) -> bool {
     records.get::<Row>(&key(group)).is_some_and(|it| it.is_due)

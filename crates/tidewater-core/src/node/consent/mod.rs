@@ -59,6 +59,7 @@ pub enum Change {
     /// A seat has become the user's, and they have done nothing for that.
     Vouched,
     Detail,
+    Left,
     /// A request.
     Accepted,
     Deleted,
@@ -311,7 +312,7 @@ impl Consent {
             cx,
             group.id(),
             Word { stamp: cx.unix_s, ..word },
-            is_deleted.then_some(Change::Deleted),
+            Some(if is_deleted { Change::Deleted } else { Change::Left }),
         );
     }
 

@@ -106,8 +106,8 @@ pub struct SettingsBackups {
     turns: u64,
     /// How many people were fit to hold one, when there were last too few holders.
     fit: usize,
-    /// When to see whether a colleague's group is still the user's without their having done anything there.
-    vouched_due_at: Option<Instant>,
+    /// When to see whether a colleague's group has yet to be accepted, or a leave to be heard. Either is then worth copies.
+    review_at: Option<Instant>,
     /// Whether the next copies go out even if the air is short.
     is_pressing: bool,
     /// Whether the last had anything that is on no other disk.
@@ -152,7 +152,7 @@ impl SettingsBackups {
             wait: tuning::SETTINGS_BACKUP_WAITS.0,
             turns: 0,
             fit: usize::MAX,
-            vouched_due_at: None,
+            review_at: None,
             is_unique: false,
             rest: Duration::ZERO,
             is_pressing: false,
@@ -278,11 +278,13 @@ impl SettingsBackups {
                 Change::Deleted => self.insist(cx.now),
                 Change::Accepted => self.hasten(cx.now),
                 Change::Detail => {}
+                Change::Left => {
+                    _ = self.review_at.get_or_insert(cx.now + tuning::SETTINGS_BACKUP_WAITS.0)
+                }
                 Change::Vouched => {
                     // Others can make any number of those, so long copies keep to their rate.
                     let rest = self.rest.saturating_sub(tuning::SETTINGS_BACKUP_LEISURE);
-                    self.vouched_due_at
-                        .get_or_insert(cx.now + tuning::SETTINGS_BACKUP_WAITS.0 + rest);
+                    self.review_at.get_or_insert(cx.now + tuning::SETTINGS_BACKUP_WAITS.0 + rest);
                     continue;
                 }
             }
@@ -291,9 +293,12 @@ impl SettingsBackups {
             cx.records.put(&key("group").and(id.0), &(id, notes));
             self.send_at_leisure(cx.now);
         }
-        let is_vouched_due = self.vouched_due_at.take_if(|at| *at <= cx.now).is_some();
+        let is_due = self.review_at.take_if(|at| *at <= cx.now).is_some();
         if std::mem::take(&mut cx.has_new_tail)
-            || is_vouched_due && consent.words().values().any(|it| it.is_only_given())
+            || is_due
+                && consent.words().iter().any(|(&id, it)| {
+                    it.is_only_given() || it.given_up.is_some() && replay::has_leave(cx, id)
+                })
         {
             self.hasten(cx.now);
         }
