@@ -470,7 +470,13 @@ impl SettingsBackups {
         let mut others = Vec::from_iter(
             cx.view().in_reach().filter(|&it| is_fit(it) && !self.backup_holders.contains_key(&it)),
         );
-        self.fit = self.backup_holders.len() + others.len();
+        let fit = self.backup_holders.len() + others.len();
+        if std::mem::replace(&mut self.fit, fit) < fit
+            && self.is_unique
+            && self.backup_holders.is_empty()
+        {
+            self.wait = tuning::SETTINGS_BACKUP_WAITS.0;
+        }
         others.sort_by_cached_key(|it| {
             codec::hash::<8, _>("trustee", &(cx.me, it, self.wait.as_secs() + self.turns))
         });
@@ -498,6 +504,12 @@ impl SettingsBackups {
             + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
         self.due_at = (!is_done && has_any).then_some(cx.now + wait);
         self.is_unique.then(|| self.send_at_leisure(cx.now));
+        tracing::debug!(
+            self.is_unique,
+            asked = self.asked.len(),
+            ?wait,
+            "the settings backup is looked at"
+        );
         self.turns += u64::from(self.wait == tuning::SETTINGS_BACKUP_LEISURE);
         self.wait = (2 * self.wait).min(tuning::SETTINGS_BACKUP_LEISURE);
         for backup_holder in self.asked.clone() {
