@@ -53,4 +53,6 @@ Retries wait as long as the last copies took at 5 bytes a second, which is 12 mi
 - A group's last member may be asked about a leave, and after a second loss the user may be asked about a group whose seat has ended.
 - An invitation from someone blocked may stand, hidden or as a request. It is not compared once a recalled block has been lifted.
 
+Seeds 1200 to 2199 were new to the first version, and three failed: in 1612 and 1653 a group that was left came back as a request, and in 1450 two more messages were shown. None was traced.
+
 It found I1013 and I1014, and faults of this design's first versions, whose seeds it keeps. One was a deletion at generation 0, which did not overrule a fallen seat of generation 1 (671, 912).

@@ -147,6 +147,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: the case `orders/replacement_is_asked_what_it_has_acknowledged`.
 - **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.
+- **I1017. After a lost disk, messages can wait for a silent member of another group, until a tap.** That is if only the group's own members have handed back copies. Had the user removed them all, those would be old and the silent one would have the latest, and nothing that arrives tells the two apart. A list of holders in the papers would be as old as the papers, and so would leak.
+  Test: `consent::known_issue_a_wiped_node_writes_once_it_has_heard_all_members_of_that_group`.
 - **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered. Nothing is lost. Go by their dates.
   Test: `settings_backups::known_issue_a_wiped_returner_that_reaches_no_backup_holder_is_shown_only_the_rest`.
 - **I77. Saved messages can stay marked once their witnesses have gone.** That takes a remover who had not seen them. Only a member signs a cut, in its turn and once all is calm, so a witness who is removed or wiped before that never does. One who leaves signs first. A removed witness's word would be as good from two former members who lie, and a wiped one has the same copy as a member who got the message too late. Have a member say them again.

@@ -340,3 +340,15 @@ fn a_returner_who_removes_someone_of_their_first_join_keeps_the_group() {
     mesh.run_for(secs(5));
     assert!(is_own(&mesh, group));
 }
+
+#[test]
+#[should_panic(expected = "it waits for a member of another group")]
+fn known_issue_a_wiped_node_writes_once_it_has_heard_all_members_of_that_group() {
+    let (mut mesh, base) = with_a_team(5);
+    team(&mut mesh, &[SAM, 4]);
+    mesh.inflict(4, NodeFault::Kill);
+    lose_disk(&mut mesh, NodeFault::Wipe, None);
+    mesh.send(SAM, base, "back");
+    mesh.run_for(secs(60));
+    assert!(has(&mesh, 1, base, "back"), "it waits for a member of another group");
+}

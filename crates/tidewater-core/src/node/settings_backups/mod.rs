@@ -439,6 +439,27 @@ impl SettingsBackups {
         self.due_at.get_or_insert(now + tuning::SETTINGS_BACKUP_LEISURE.max(self.rest));
     }
 
+    /// Says when copies are next looked at, after a round of them.
+    fn plan_next(&mut self, cx: &Context, has_any: bool, is_put_off: bool) {
+        let is_done = self.asked.is_empty() && self.backup_holders.len() >= tuning::BACKUP_HOLDERS;
+        // A new shift takes no copy until it has accepted the group, so the first tries are quick.
+        let is_unheld = self.is_unique
+            && self.backup_holders.is_empty()
+            && self.wait < tuning::SETTINGS_BACKUP_LEISURE;
+        let wait = if is_unheld { self.wait } else { self.wait.max(self.rest) }
+            + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
+        self.due_at = (!is_done && has_any).then_some(cx.now + wait);
+        self.is_unique.then(|| self.send_at_leisure(cx.now));
+        tracing::debug!(
+            self.is_unique,
+            asked = self.asked.len(),
+            ?wait,
+            "the settings backup is looked at"
+        );
+        self.turns += u64::from(self.wait == tuning::SETTINGS_BACKUP_LEISURE);
+        self.wait = (2 * self.wait).min(tuning::SETTINGS_BACKUP_LEISURE);
+    }
+
     /// Sends the latest copy to the backup holders who lack it, and to colleagues in reach in place of those who are gone.
     fn send(&mut self, cx: &mut Context, groups: &Groups, consent: &Consent) {
         let own = SettingsBackup { words: consent.words().clone(), ..self.own.clone() }.abridged();
@@ -495,23 +516,7 @@ impl SettingsBackups {
         self.rest = Duration::from_secs(
             (bytes * tuning::BACKUP_HOLDERS / tuning::SETTINGS_BACKUP_BYTES_PER_S) as u64,
         );
-        let is_done = self.asked.is_empty() && self.backup_holders.len() >= tuning::BACKUP_HOLDERS;
-        // A new shift takes no copy until it has accepted the group, so the first tries are quick.
-        let is_unheld = self.is_unique
-            && self.backup_holders.is_empty()
-            && self.wait < tuning::SETTINGS_BACKUP_LEISURE;
-        let wait = if is_unheld { self.wait } else { self.wait.max(self.rest) }
-            + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
-        self.due_at = (!is_done && has_any).then_some(cx.now + wait);
-        self.is_unique.then(|| self.send_at_leisure(cx.now));
-        tracing::debug!(
-            self.is_unique,
-            asked = self.asked.len(),
-            ?wait,
-            "the settings backup is looked at"
-        );
-        self.turns += u64::from(self.wait == tuning::SETTINGS_BACKUP_LEISURE);
-        self.wait = (2 * self.wait).min(tuning::SETTINGS_BACKUP_LEISURE);
+        self.plan_next(cx, has_any, is_put_off);
         for backup_holder in self.asked.clone() {
             say(
                 cx,
