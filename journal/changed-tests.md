@@ -1805,3 +1805,8 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 Each change since 0.4.0 was read by someone who had not written it, and none was found less strict without a reason.
 Promise 13 of the outside judge's list has one more exception: a message that a client has held across a lost disk can go back to its author, so that no joiner reads a retry. That judge sends no `waited_s`, and so never meets it.
 The Android test in `backup.test.js` now always drops the restore's answer. The test before it covers an answer that comes.
+
+Two more came after that reading, and have had none:
+
+- The new case `wiped_base_chokes_on_absent_members` taps once each group names its own absent members, where any name had done. That was a first guess at I976, and it failed as often afterwards.
+- In `waiting.test.js`, the message for a lost group now goes out with no tap on *Accept*. The test had asserted I1006: its user had written in that group.

@@ -1395,3 +1395,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1100 | open | [Jitter hides a thin link, and the wrong map jams it](bug-jitter-hides-a-thin-link.md) |
 | I1016 | fixed | [A removal made the remover's own group a request](bug-a-removal-made-the-removers-group-a-request.md) |
 | I1017 | open | [After a lost disk, a group waits for another group's silent member](open.md) |
+| I976 | fixed | [One tap for all groups missed some](bug-one-tap-for-all-groups-missed-some.md) |

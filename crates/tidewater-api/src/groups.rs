@@ -447,9 +447,17 @@ async fn pass_over_all(api: Api, Path(group): Path<GroupId>) -> Reply<PassedOver
     responses((status = OK, body = PassedOver)))]
 async fn pass_over_everywhere(api: Api) -> Reply<PassedOver> {
     let pass_over = |node: &mut Node, now| {
+        // Groups share their wait for colleagues. So once one has passed someone over, the next no longer names them.
+        let views = Vec::from_iter(node.groups().into_iter().map(|it| node.group(now, it)));
         let mut people = BTreeSet::new();
-        for group in node.groups() {
-            people.extend(node.pass_over_all(now, group)?);
+        for view in views {
+            let Group { id, unheard, members, .. } = view?;
+            let passed = BTreeSet::from_iter(node.pass_over_all(now, id)?);
+            let rest = members.iter().map(|it| it.id).filter(|it| !passed.contains(it));
+            for person in rest.filter(|it| unheard.binary_search(it).is_ok()) {
+                node.pass_over(now, id, person)?;
+            }
+            people.extend(passed);
         }
         Ok(people.into_iter().collect())
     };

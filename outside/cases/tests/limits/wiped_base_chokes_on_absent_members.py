@@ -34,7 +34,14 @@ say("wiped")
 if not until(lambda: has_all(south), 300):
     verdict(["its groups have not come back"])
 say("its groups are back")
-need(lambda: CONTROL or all(it["unheard"] for it in south.groups()))
+
+
+def names_its_absent(group):
+    """A tap passes over those who are named, and a group names its own members only once it has waited for them."""
+    return {it["id"] for it in group["members"]} - {north.id, south.id, west.id} <= set(group["unheard"])
+
+
+need(lambda: all(map(names_its_absent, south.groups())))
 after = len(str(south.groups()))
 say(f"their list took {before} characters, and takes {after}")
 south.call("DELETE", "/v1/unheard")
