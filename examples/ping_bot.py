@@ -43,9 +43,7 @@ def answer(group, message):
     reply = {"text": "pong" + text[5:], "reply_to": message["id"], "retry_key": message["id"]}
     try:
         # To write in a request would accept it, for the user too.
-        if json.load(call(f"/v1/groups/{group}"))["is_request"]:
-            skipped.add(group)
-        else:
+        if not json.load(call(f"/v1/groups/{group}"))["is_request"]:
             call(f"/v1/groups/{group}/messages", reply).close()
     except urllib.error.HTTPError as error:
         if error.code in (429, 503):  # Busy, or the disk is failing: come back to this ping.
@@ -54,7 +52,6 @@ def answer(group, message):
 
 
 cursor = 0
-skipped: set[str] = set()  # The requests in which a ping has no answer.
 while True:
     try:
         for line in call(f"/v1/events/stream?after={cursor}"):
@@ -63,10 +60,6 @@ while True:
                 if "shown" in event["what"]:
                     answer(event["group"], event["what"]["shown"])
                 cursor = event["cursor"]
-                if event["what"] == {"request": False} and event["group"] in skipped:
-                    skipped.remove(event["group"])
-                    cursor = 0
-                    break
     except Exception as error:  # The node may be restarting.
         print(error, file=sys.stderr)
         if getattr(error, "code", None) == 409:  # Its disk was wiped or restored.

@@ -25,7 +25,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | messages | [gossip](gossip.md) | How does news reach 500, and how does a member find what it has missed? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [drafts in backups](drafts-in-backups.md) | What becomes of a message that waited in a backup? |
-| | [consent](consent.md) | When is a group the user's, and how does that outlast a disk? |
+| | [consent](consent.md) | When is a group the user's, and how does that outlast a disk? Not merged |
 | | [lost disks](lost-disks.md) | What does a node do about the removals, deletions and retry keys that it has forgotten? |
 | | [the user's own state](own-state.md) | How does what was accepted, blocked and read outlast a disk? |
 | | [coming back](coming-back.md) | What must not wait for all that a node has missed? |

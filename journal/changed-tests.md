@@ -1788,13 +1788,6 @@ With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, no
 | `sos_groups_swarm`'s `closings` | It also counts a node's own sealed closing, and one that has expired from its log | In seeds 716 and 1021 a reader rightly hid a call for such a closing in another group. The same list says what a node and its caller must *not* show, so those demands have grown |
 | `sos_swarm`'s `half_erased` | It also sees a message that only its sender has yet to erase | Its sender's log has no epoch beside it, so seed 75 was judged 20 s too soon. Such a call is only put off, as the others are |
 
-## With one word on each group
-
-| test | change | why it is as strict |
-|---|---|---|
-| `requests::a_block_in_a_backup_gives_up_no_seat_…` | A group in which the user has written is no request after the restore | It had asserted I1006. The rest is as it was |
-| `requests::someone_who_is_blocked_cannot_put_a_user_back_…` | The kept group is no request. The inviter now writes, and only the earlier text is given | It had asserted I1010, and took `is_request` for silence. It now checks the silence itself |
-| The unit tests of `settings_backup` and of earlier releases' copies | They use the new types, and the latter has 0.4.0's groups too | The same assertions |
 ## With call-offs that end every version
 
 - The judge of `present_swarm` demands that a call-off ends every version of its order. It used to demand that a correction which crossed one holds, which was [the bug](bugs/bug-a-correction-undid-a-call-off.md). Its seeds and draws are as they were.
@@ -1806,7 +1799,6 @@ Each change since 0.4.0 was read by someone who had not written it, and none was
 Promise 13 of the outside judge's list has one more exception: a message that a client has held across a lost disk can go back to its author, so that no joiner reads a retry. That judge sends no `waited_s`, and so never meets it.
 The Android test in `backup.test.js` now always drops the restore's answer. The test before it covers an answer that comes.
 
-Two more came after that reading, and have had none:
+One more came after that reading, and has had none:
 
 - The new case `wiped_base_chokes_on_absent_members` taps once each group names its own absent members, where any name had done. That was a first guess at I976, and it failed as often afterwards.
-- In `waiting.test.js`, the message for a lost group now goes out with no tap on *Accept*. The test had asserted I1006: its user had written in that group.

@@ -1,11 +1,15 @@
 # Whether a group is the user's
 
+**Not merged.** All of this is in [a patch](consent.patch), whose code passed the twelve cases. It still moves the course of simulated runs by a few bytes, and three fault tests then meet known faults of the network: seed 31 of `harsh.toml`, and seed 2 of the short queue, twice. Those must be mended first.
+Its swarm also fails on 12 of seeds 3000 to 3999, none of them traced. In 3537, 3927 and 3998 the user is a member unasked, and others read what they write. In 3705 and 3838 unread counts differ, and in 3046, 3137, 3204, 3496, 3618, 3744 and 3980 a group's being a request.
+With the patch, messages can wait for a silent member of another group after a lost disk (I1017), and an early form of it made a remover's group a request (I1016).
+
 **Problem.** Outside tests found thirteen bugs with one cause (I1000 to I1012). A group could be the user's in three ways: touched, vouched for by a colleague, or written in. Each part of the node asked about another one or two of those, and the settings backup copied only the first, and only on some events.
 So after one lost disk a removed member read on, a group was left or erased unasked, or no SOS rang.
 
 ## The design
 
-- **One word for each group** ([`Word`](../crates/tidewater-messages/src/settings_backup/word.rs)), which the backup copies as it is. **One test** of it, `Consent::is_own`. The quota, joiners, backup holders, alarms and the SOS go by that, and a change logs an event.
+- **One word for each group** (`Word`), which the backup copies as it is. **One test** of it, `Consent::is_own`. The quota, joiners, backup holders, alarms and the SOS go by that, and a change logs an event.
 - **Copies with anything that no other disk has follow from the state.** Every ten minutes, and when a holder leaves, what would be sent is compared with what is acknowledged. What the user does only brings that forward.
 - **What is recalled signs no leave.** It replays the user's own signed one, hides, or asks. It erases only a group whose deleted seat has ended, since the user has asked for just that.
 
@@ -38,7 +42,7 @@ A first version then forgot that the seat had been deleted, and an older copy ma
 ## When copies go
 
 The first version sent every copy by the state, drew all on one budget, had one new format, and logged the event at each acceptance. Those few datagrams and syncs moved the course of every simulated run, and seven fault tests then met known faults of the network, which their seeds had passed by.
-Those faults are still there. But a fix of a rare path has no need to touch the common one, so that is again as 0.4.0 had it: the same holders, moments and lengths. [The patch](sooner-settings-backups.patch) leads back to the first version.
+Those faults are still there. But a fix of a rare path has no need to touch the common one, so that is again as 0.4.0 had it: the same holders, moments and lengths. [A second patch](sooner-settings-backups.patch) leads back to the first version.
 
 So copies follow from the state only once they have a block, a report, a deletion or a tail. Otherwise a holder who has left is replaced in ten minutes, and one who is only down is not. A group that the user has accepted and never written in can then be a request after a loss.
 A colleague's group that is not accepted, and a leave that is not heard, are sent after ten seconds.

@@ -742,7 +742,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 620 IDs, 476 are fixed, 52 partly fixed and 90 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -1335,21 +1335,21 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1143 | fixed | [A closing held in other groups only while its own was there](bug-a-closed-sos-came-back.md) |
 | I1144 | open | [A retry of an expired SOS ended the open one](bug-a-retry-ended-an-open-sos.md) |
 | I1145 | open | [A relief keeps a called-off order](bug-a-relief-keeps-a-called-off-order.md) |
-| I1000 | fixed | [Deleting a group dropped the backup of its removal](bug-a-deletion-dropped-the-backup-of-a-removal.md) |
-| I1001 | fixed | [A lost disk undid a leave and a deletion](bug-a-lost-disk-undid-a-leave.md) |
-| I1002 | fixed | [The settings backup stayed with the old shift](bug-the-settings-backup-stayed-with-the-old-shift.md) |
-| I1003 | fixed | [Someone who only read had no settings backup](bug-someone-who-only-read-had-no-settings-backup.md) |
-| I1004 | fixed | [A block made a wiped node leave a group](bug-a-block-made-a-wiped-node-leave-a-group.md) |
-| I1005 | fixed | [A declined seat that fell erased the next](bug-a-declined-seat-that-fell-erased-the-next.md) |
-| I1006 | fixed | [A group that was accepted by a reply was a request again](bug-a-group-accepted-by-a-reply-was-a-request-again.md) |
-| I1007 | fixed | [A colleague's group was a request after a lost disk](bug-a-colleagues-group-was-a-request-after-a-lost-disk.md) |
-| I1008 | fixed | [Members who only read passed on no SOS and no brief](bug-members-who-only-read-passed-on-no-sos.md) |
-| I1009 | fixed | [With 350 MB free, a colleague's group got no SOS](bug-a-colleagues-group-was-deaf-with-350-mb-free.md) |
-| I1010 | fixed | [A blocked person hid a conversation that was kept](bug-a-blocked-person-hid-a-kept-conversation.md) |
-| I1011 | fixed | [After a lost disk the buzzer was silent for five minutes](bug-the-buzzer-was-silent-after-a-lost-disk.md) |
-| I1012 | fixed | [The manual's bot skipped what came while its disk was replaced](bug-the-bot-skipped-what-came-in-a-request.md) |
-| I1013 | fixed | [The deletion of a fallen seat was not backed up](bug-the-deletion-of-a-fallen-seat-was-not-backed-up.md) |
-| I1014 | fixed | [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md) |
+| I1000 | open | [Deleting a group dropped the backup of its removal](bug-a-deletion-dropped-the-backup-of-a-removal.md) |
+| I1001 | open | [A lost disk undid a leave and a deletion](bug-a-lost-disk-undid-a-leave.md) |
+| I1002 | open | [The settings backup stayed with the old shift](bug-the-settings-backup-stayed-with-the-old-shift.md) |
+| I1003 | open | [Someone who only read had no settings backup](bug-someone-who-only-read-had-no-settings-backup.md) |
+| I1004 | open | [A block made a wiped node leave a group](bug-a-block-made-a-wiped-node-leave-a-group.md) |
+| I1005 | open | [A declined seat that fell erased the next](bug-a-declined-seat-that-fell-erased-the-next.md) |
+| I1006 | open | [A group that was accepted by a reply was a request again](bug-a-group-accepted-by-a-reply-was-a-request-again.md) |
+| I1007 | open | [A colleague's group was a request after a lost disk](bug-a-colleagues-group-was-a-request-after-a-lost-disk.md) |
+| I1008 | open | [Members who only read passed on no SOS and no brief](bug-members-who-only-read-passed-on-no-sos.md) |
+| I1009 | open | [With 350 MB free, a colleague's group got no SOS](bug-a-colleagues-group-was-deaf-with-350-mb-free.md) |
+| I1010 | open | [A blocked person hid a conversation that was kept](bug-a-blocked-person-hid-a-kept-conversation.md) |
+| I1011 | open | [After a lost disk the buzzer was silent for five minutes](bug-the-buzzer-was-silent-after-a-lost-disk.md) |
+| I1012 | open | [The manual's bot skipped what came while its disk was replaced](bug-the-bot-skipped-what-came-in-a-request.md) |
+| I1013 | open | [The deletion of a fallen seat was not backed up](bug-the-deletion-of-a-fallen-seat-was-not-backed-up.md) |
+| I1014 | open | [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md) |
 | I1015 | fixed | [Someone who was out kept to a side that had died](bug-a-former-member-kept-a-dead-side.md) |
 | I1170 | fixed | [Where messages expire, couriers and slow sticks delivered nothing](bug-couriers-delivered-nothing-with-expiry.md) |
 | I1171 | fixed | [A box dropped confirmed mail with 99% of its room free](bug-a-box-dropped-mail-with-room-to-spare.md) |
@@ -1393,6 +1393,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I974 | fixed | [A desk seated a namesake in a private conversation](bug-a-lost-phone-was-not-recognised.md#what-the-fix-broke) |
 | I975 | fixed | [A preview failed on the key's file](bug-the-keys-file-had-the-roster-in-the-clear.md#what-the-fix-broke) |
 | I1100 | open | [Jitter hides a thin link, and the wrong map jams it](bug-jitter-hides-a-thin-link.md) |
-| I1016 | fixed | [A removal made the remover's own group a request](bug-a-removal-made-the-removers-group-a-request.md) |
-| I1017 | open | [After a lost disk, a group waits for another group's silent member](open.md) |
 | I976 | fixed | [One tap for all groups missed some](bug-one-tap-for-all-groups-missed-some.md) |

@@ -1,6 +1,6 @@
 # A block made a wiped node leave a group
 
-**Fixed.** Loss. I1004. Found by an outside test.
+**Open.** Loss. I1004. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The backup had the block, and not the seat that was his. A group that only the b
 
 ## Fix
 
-The backup has each seat that is the user's, and such a group is fetched from anyone. A recalled block gives up only a seat that names the new card. [The design](../consent.md) has the whole.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. The backup has each seat that is the user's, and such a group is fetched from anyone. A recalled block gives up only a seat that names the new card. [The design](../consent.md) has the whole.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A blocked person hid a conversation that was kept
 
-**Fixed.** Wrong answer. I1010. Found by an outside test.
+**Open.** Wrong answer. I1010. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The group was judged by its latest seat, also once that had been declined. The a
 
 ## Fix
 
-Once that seat has ended the group is as it was. The texts of its epochs are withheld, from the index too, until a later seat is not declined.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Once that seat has ended the group is as it was. The texts of its epochs are withheld, from the index too, until a later seat is not declined.
 
 ## Cost
 

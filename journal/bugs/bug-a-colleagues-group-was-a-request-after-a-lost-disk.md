@@ -1,6 +1,6 @@
 # A colleague's group was a request after a lost disk
 
-**Fixed.** Silent alarm. I1007. Found by an outside test.
+**Open.** Silent alarm. I1007. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The backup had only accepted seats. A seat was also noted only at the next sweep
 
 ## Fix
 
-It is noted with the frame that brings it, and is backed up ten seconds later.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. It is noted with the frame that brings it, and is backed up ten seconds later.
 
 ## Cost
 

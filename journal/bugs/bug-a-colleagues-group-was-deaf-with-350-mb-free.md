@@ -1,6 +1,6 @@
 # With 350 MB free, a colleague's group got no SOS
 
-**Fixed.** Silent alarm. I1009. Found by an outside test.
+**Open.** Silent alarm. I1009. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The last 256 MB were kept from all untouched groups. Such a group also fell amon
 
 ## Fix
 
-They are kept from requests. A group leaves the colleagues' room only if its inviter is revoked, or removed for cause.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. They are kept from requests. A group leaves the colleagues' room only if its inviter is revoked, or removed for cause.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A declined seat that fell erased the next
 
-**Fixed.** Loss. I1005. Found by an outside test.
+**Open.** Loss. I1005. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The backup named seats by their generations, which were equal.
 
 ## Fix
 
-It names a deleted seat by its join too, and has what was accepted since. [The design](../consent.md) has the whole.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. It names a deleted seat by its join too, and has what was accepted since. [The design](../consent.md) has the whole.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Deleting a group dropped the backup of its removal
 
-**Fixed.** Leak. I1000. Found by an outside test.
+**Open.** Leak. I1000. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The tail of a deleted group was erased. It was also noted only every 2 s, and on
 
 ## Fix
 
-A tail is noted whenever a ledger with no other member changes, and outlasts the deletion.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. A tail is noted whenever a ledger with no other member changes, and outlasts the deletion.
 
 ## Cost
 

@@ -12,7 +12,7 @@ It fetched the rival's ledger once, half a second before its own side was found 
 
 ## Fix
 
-It fetches each rival's again when its side turns out to be gone.
+It fetches that again when its side turns out to be gone.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A group that was accepted by a reply was a request again
 
-**Fixed.** Silent alarm. I1006. Found by an outside test.
+**Open.** Silent alarm. I1006. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Only `accept` hastened the backup, and a message of his own proved nothing.
 
 ## Fix
 
-Any acceptance hastens it, and a seat in which the node has written is the user's.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Any acceptance hastens it, and a seat in which the node has written is the user's.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A lost disk undid a leave and a deletion
 
-**Fixed.** Wrong answer. I1001. Found by an outside test.
+**Open.** Wrong answer. I1001. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The backup had no leave, and deleted only a seat that had ended.
 
 ## Fix
 
-The signed leave is in the tail until a member has it, and is taken again. If it comes after the doubt has ended, or can't be linked, the group is a request. [The design](../consent.md) has the whole.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. The signed leave is in the tail until a member has it, and is taken again. If it comes after the doubt has ended, or can't be linked, the group is a request. [The design](../consent.md) has the whole.
 
 ## Cost
 

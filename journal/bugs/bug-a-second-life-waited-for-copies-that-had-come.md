@@ -1,6 +1,6 @@
 # A node waited for good for copies that it had answered
 
-**Fixed.** Stall. I1014. Found by `consent_swarm`, seed 83.
+**Open.** Stall. I1014. Found by `consent_swarm`, seed 83.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ It noted their copies under one life, and said `Taken` under the next, once the 
 
 ## Fix
 
-An answer names the life in which it was given.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. An answer names the life in which it was given.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Members who only read passed on no SOS and no brief
 
-**Fixed.** Silent alarm. I1008. Found by an outside test.
+**Open.** Silent alarm. I1008. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Passing on took a touched group, since to write would accept a request.
 
 ## Fix
 
-It takes a group that is the user's. A returner who invites someone accepts the new seat by that.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. It takes a group that is the user's. A returner who invites someone accepts the new seat by that.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Someone who only read had no settings backup
 
-**Fixed.** Leak. I1003. Found by an outside test.
+**Open.** Leak. I1003. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Copies were left with, and kept for, members of touched groups alone.
 
 ## Fix
 
-Both sides ask whether the group is the user's. [The design](../consent.md) has the whole.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Both sides ask whether the group is the user's. [The design](../consent.md) has the whole.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The manual's bot skipped what came while its disk was replaced
 
-**Fixed.** Wrong answer. I1012. Found by an outside test.
+**Open.** Wrong answer. I1012. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ As for I1011.
 
 ## Fix
 
-The bot reads again at the `request` event.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. The bot reads again at the `request` event.
 
 ## Cost
 

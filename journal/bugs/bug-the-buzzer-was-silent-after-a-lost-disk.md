@@ -1,6 +1,6 @@
 # After a lost disk the buzzer was silent for five minutes
 
-**Fixed.** Silent alarm. I1011. Found by an outside test.
+**Open.** Silent alarm. I1011. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The group stopped being a request with no event.
 
 ## Fix
 
-Each such change that no command or seat brings logs a `request` event, and a copy is acted on as it arrives.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Each such change that no command or seat brings logs a `request` event, and a copy is acted on as it arrives.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The deletion of a fallen seat was not backed up
 
-**Fixed.** Wrong answer. I1013. Found by `consent_swarm`, seeds 8, 33, 46 and 70.
+**Open.** Wrong answer. I1013. Found by `consent_swarm`, seeds 8, 33, 46 and 70.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A ledger drops a join that has fallen, so there was no seat to name. Deleted mes
 
 ## Fix
 
-Such a deletion names no join, and covers a ledger that has no seat or a fallen one. Those messages are erased from the log when the copy comes.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Such a deletion names no join, and covers a ledger that has no seat or a fallen one. Those messages are erased from the log when the copy comes.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The settings backup stayed with the old shift
 
-**Fixed.** Leak. I1002. Found by an outside test.
+**Open.** Leak. I1002. Found by an outside test.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Holders were chosen only when the content changed. Retries also came to ask the 
 
 ## Fix
 
-Holders are reviewed at each change of members, and a backup with a block, a report, a deletion or a tail is compared every ten minutes, which replaces one who is down.
+Not merged: it is in [a patch](../consent.patch), with its simulated tests. Holders are reviewed at each change of members, and a backup with a block, a report, a deletion or a tail is compared every ten minutes, which replaces one who is down.
 
 ## Cost
 

@@ -8,6 +8,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 - **K1, K70. Some jams do not drain.** Slow and lossy shared air can stay full of catching up for minutes or longer, most often once hundreds have restarted together. Saved messages are not shown meanwhile, and rosters stay old: [drawn field](../figures.md#field-networks) 61090217 takes up to eleven minutes to drain, and 8420003 ends with tens of thousands of readings unshown. It helps to start the nodes with `--site`, and a few at a time.
   Test: `jams::known_issue_hundreds_behind_short_queues_are_shown_everything_twenty_seconds_after_a_heal`.
+- **I1004, I1005. After a lost disk, an old block or decline can leave or erase a group.** [A block made a wiped node leave a group](bug-a-block-made-a-wiped-node-leave-a-group.md); [A declined seat that fell erased the next](bug-a-declined-seat-that-fell-erased-the-next.md). [A patch](../consent.md) has the fix.
+  Cases: `consent/block_leaves_a_shared_group_after_a_lost_disk`, `consent/declined_seat_that_fell_deletes_the_next`.
 - **N8. A handover to one person can be lost with their device.** That takes its sharer and all others who were sent all of its messages being gone for good, so that no device is left which was ever allowed to read them. Until one of them is in reach, the replacement can't open it. One of 0.2.0 is lost if the device never ran this release. Hand over to two people.
   Test: `replacements::known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_are_gone`.
 - **I760. A new shift lacks the brief or an open SOS if only mail reaches those who had it.** That takes an inviter who lacks it, and the removal of all holders before mail has told them of the join.
@@ -40,6 +42,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Leaks and security
 
+- **I1000, I1002, I1003. A lost disk can undo a block, or the removal of all of a group's other members: after a change of shift, a deletion, or if you have only read.** [Deleting a group dropped the backup of its removal](bug-a-deletion-dropped-the-backup-of-a-removal.md); [The settings backup stayed with the old shift](bug-the-settings-backup-stayed-with-the-old-shift.md); [Someone who only read had no settings backup](bug-someone-who-only-read-had-no-settings-backup.md). [A patch](../consent.md) has the fix.
+  Cases: `consent/deletion_drops_the_backup_of_a_removal`, `consent/settings_backup_stays_with_the_old_shift`.
 - **K32. Nothing waits for a removal that only one former member shows.** Whom they removed reads on until someone answers about the other side. Answer before you write.
   Test: `allegations::known_issue_a_removal_that_only_its_removed_starter_holds_is_waited_for`.
 - **I50. A revoked device can open mail that was left for it under 0.2.0.** A box or courier still hands that out, though it holds the revocation. It ends when that mail expires, after a fortnight of running time. Guard the sticks until then.
@@ -107,6 +111,12 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Wrong answers
 
+- **I1006, I1007, I1011, I1012. After a lost disk, a group can be a request, which rings nothing, and programs miss its alarms.** [A group that was accepted by a reply was a request again](bug-a-group-accepted-by-a-reply-was-a-request-again.md); [A colleague's group was a request after a lost disk](bug-a-colleagues-group-was-a-request-after-a-lost-disk.md); [After a lost disk the buzzer was silent for five minutes](bug-the-buzzer-was-silent-after-a-lost-disk.md); [The manual's bot skipped what came while its disk was replaced](bug-the-bot-skipped-what-came-in-a-request.md). [A patch](../consent.md) has the fix.
+  Cases: `consent/group_accepted_by_a_reply_is_a_request_again`, `consent/group_is_a_request_after_a_lost_disk`, `consent/buzzer_silent_after_a_lost_disk`, `consent/bot_skips_what_came_in_a_request`.
+- **I1008, I1009. In a colleague's group where you only read, you pass on no SOS, and get nothing on a nearly full disk.** [Members who only read passed on no SOS and no brief](bug-members-who-only-read-passed-on-no-sos.md); [With 350 MB free, a colleague's group got no SOS](bug-a-colleagues-group-was-deaf-with-350-mb-free.md). [A patch](../consent.md) has the fix.
+  Cases: `consent/members_who_only_read_pass_on_no_sos`, `consent/colleagues_group_is_deaf_with_350_mb_free`.
+- **I1001, I1010, I1013. A lost disk can undo a leave or a deletion, and a blocked person's invitation hides a kept conversation.** [A lost disk undid a leave and a deletion](bug-a-lost-disk-undid-a-leave.md); [A blocked person hid a conversation that was kept](bug-a-blocked-person-hid-a-kept-conversation.md); [The deletion of a fallen seat was not backed up](bug-the-deletion-of-a-fallen-seat-was-not-backed-up.md). [A patch](../consent.md) has the fix.
+  Cases: `consent/lost_disk_undoes_a_leave_and_a_deletion`, `consent/blocked_person_hides_a_kept_conversation`.
 - **I1136. An SOS that crosses its caller's removal rings nobody.** [It is shown](bug-an-sos-that-crossed-a-removal-was-lost.md), unless the removal was for cause.
   Test: `sos_callers::known_issue_a_call_that_crosses_its_callers_removal_rings`.
 - **I1131. A later joiner believes the responders in any copy of an SOS,** and its position too while the caller is off. [That takes](bug-a-member-could-speak-for-a-caller.md) a tampered member.
@@ -147,9 +157,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: the case `orders/replacement_is_asked_what_it_has_acknowledged`.
 - **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.
-- **I1017. After a lost disk, messages can wait for a silent member of another group, until a tap.** That is if only the group's own members have handed back copies. Had the user removed them all, those would be old and the silent one would have the latest, and nothing that arrives tells the two apart. A list of holders in the papers would be as old as the papers, and so would leak.
-  Test: `consent::known_issue_a_wiped_node_writes_once_it_has_heard_all_members_of_that_group`.
-- **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered. Nothing is lost. Go by their dates.
+- **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered, but for any that came back after a newer message. Nothing is lost. Go by their dates.
   Test: `settings_backups::known_issue_a_wiped_returner_that_reaches_no_backup_holder_is_shown_only_the_rest`.
 - **I77. Saved messages can stay marked once their witnesses have gone.** That takes a remover who had not seen them. Only a member signs a cut, in its turn and once all is calm, so a witness who is removed or wiped before that never does. One who leaves signs first. A removed witness's word would be as good from two former members who lie, and a wiped one has the same copy as a member who got the message too late. Have a member say them again.
   By reading. No test, but `marks::messages_are_not_cleared_on_the_word_of_a_member_who_had_them_from_their_sender_too` shows the marks while the last witness is off.
@@ -188,6 +196,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Stuck
 
+- **I1014. A wiped node can wait for a tap although its colleagues have answered.** [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md). [A patch](../consent.md) has the fix.
+  Its test is in the patch.
 - **I404. A deleted group stays on the disk for an answer to someone who is out.** It is hidden, but has all of its texts, until the order expires or its sender is back or deletes the group too. That is for good if their device is gone. Have leavers delete the group, or let messages expire.
   Case: `copies/answer_to_a_leaver_keeps_a_group`.
 - **K73. After a long split a group stays two until its users answer.** That was 20% of simulated splits of four hours, and on an earlier release 28% of one hour, and it stays so, since no signatures are counted. One member's answer serves a side. Messages wait for it only if those whom the other side has removed [can't be held](../shared-questions.md). Where nobody is left whom a node trusts, each user still taps once. A short split does it too, if someone who has been removed removes another and a newcomer meets them first.

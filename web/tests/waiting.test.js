@@ -145,7 +145,8 @@ test("a message and a draft wait in sight for a group that the node has lost", a
   others.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
   await nodes[0].joined(group);
   await nodes[0].api("PUT", "/me", { name: "Boat 1" });
-  // Its user has written there, so it is no request.
+  await base.sees("Send the ambulance");
+  await base.press("Accept");
   await base.reads("Send the ambulance", "Saved");
   await boxHas(base, "A long report");
 });

@@ -25,7 +25,6 @@ mod pins;
 mod questions;
 mod tails;
 mod unowed;
-mod words;
 
 use crate::{
     ids::PersonId,
@@ -77,7 +76,6 @@ const STEPS: &[Step] = &[
     // To 18.
     |records| {
         calls::keep_the_last(records);
-        words::gather(records);
     },
 ];
 

@@ -1,16 +1,14 @@
 //! The user's own state, in the form in which it outlasts a disk: sealed, with a few colleagues.
 //!
-//! Copies are merged, and never chosen between. Read marks only rise, and of two
-//! words on a block or a group the later holds. So an old copy can leave things out, and can undo nothing.
+//! Copies are merged, and never chosen between. All that one says of a group only rises, and of two
+//! words on a block the later holds. So an old copy can leave things out, and can undo nothing.
 
 pub mod backup_holders;
-pub mod word;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use self::word::Word;
 use crate::{
     codec::{self, Bytes},
     ids::{GroupId, MessageId, PersonId},
@@ -49,14 +47,10 @@ pub enum Deposit {
 pub struct SettingsBackup {
     /// The user's last word on each person whom they have blocked or unblocked.
     pub blocks: BTreeMap<PersonId, Block>,
-    /// How far the user has read in each group.
+    /// What the user has done about each group.
     pub groups: BTreeMap<GroupId, Notes>,
     /// The devices that the user has reported lost, which blocks them from seats, or found.
     pub reports: BTreeMap<PersonId, Block>,
-    /// The user's word on each group.
-    pub words: BTreeMap<GroupId, Word>,
-    /// Whether some of those are left out.
-    pub lacks_words: bool,
 }
 
 /// The user's last word on an inviter, or on a device.
@@ -70,10 +64,14 @@ pub struct Block {
     pub name: Option<String>,
 }
 
-/// How far the user has read in one group.
+/// What the user has done about one group.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
-    /// By sender.
+    /// The generation of the last seat that they accepted,
+    pub accepted: Option<u32>,
+    /// and of the last that they declined or deleted.
+    pub given_up: Option<u32>,
+    /// How far the user has read.
     pub read: ReadMarks,
     /// The wall clock at the last change, which only says what to leave out first.
     pub stamp: u64,
@@ -112,7 +110,9 @@ impl Block {
 impl Notes {
     /// Takes in another's, and says whether they had anything new.
     pub fn merge(&mut self, other: Notes) -> bool {
-        let mut is_new = false;
+        let mut is_new = other.accepted > self.accepted || other.given_up > self.given_up;
+        self.accepted = self.accepted.max(other.accepted);
+        self.given_up = self.given_up.max(other.given_up);
         for (sender, clocks) in other.read {
             let mark = self.read.entry(sender).or_default();
             is_new |= clocks > *mark;
@@ -129,19 +129,17 @@ impl SettingsBackup {
     pub fn abridged(&self) -> SettingsBackup {
         let mut copy = self.clone();
         let mut bytes = codec::encode(&copy).len();
-        let mut groups = Vec::from_iter(&mut copy.groups);
-        groups.sort_by_key(|it| it.1.stamp);
-        for (id, notes) in groups {
+        let mut groups = Vec::from_iter(copy.groups.values_mut());
+        groups.sort_by_key(|it| it.stamp);
+        for notes in groups {
             while bytes > tuning::MOST_SETTINGS_BACKUP_BYTES
                 && let Some(mark) = notes.read.pop_last()
             {
                 bytes -= codec::encode(&mark).len();
             }
-            bytes -= if notes.read.is_empty() { codec::encode(&(id, notes)).len() } else { 0 };
         }
-        copy.groups.retain(|_, it| !it.read.is_empty());
         let groups =
-            copy.words.iter().map(|(&id, it)| ((it.deleted_seat().is_some(), it.stamp), Ok(id)));
+            copy.groups.iter().map(|(&id, it)| ((it.given_up.is_some(), it.stamp), Ok(id)));
         let mut all = Vec::from_iter(
             groups.chain(copy.blocks.iter().map(|(&id, it)| ((true, it.stamp), Err(id)))),
         );
@@ -150,11 +148,10 @@ impl SettingsBackup {
             && let Some((_, oldest)) = all.pop()
         {
             bytes -= match oldest {
-                Ok(id) => codec::encode(&copy.words.remove_entry(&id)).len() - 1,
+                Ok(id) => codec::encode(&copy.groups.remove_entry(&id)).len() - 1,
                 Err(id) => codec::encode(&copy.blocks.remove_entry(&id)).len() - 1,
             };
         }
-        copy.lacks_words |= copy.words.len() < self.words.len();
         let mut reports = Vec::from_iter(copy.reports.iter().map(|(&id, it)| (it.stamp, id)));
         reports.sort_unstable_by(|a, b| b.cmp(a));
         while bytes > tuning::MOST_SETTINGS_BACKUP_BYTES
@@ -170,35 +167,31 @@ impl SettingsBackup {
 mod tests {
     use super::*;
 
-    fn accepted(stamp: u64) -> Word {
-        Word { accepted: Some(0), stamp, ..Word::default() }
-    }
-
     #[test]
     fn groups_that_were_only_accepted_push_out_no_block_and_no_deletion() {
-        let words = (1..2000).map(|it: u64| (GroupId(codec::hash("", &it)), accepted(it)));
-        let mut own = SettingsBackup { words: words.collect(), ..SettingsBackup::default() };
+        let accepted = |stamp| Notes { accepted: Some(0), stamp, ..Notes::default() };
+        let groups = (1..2000).map(|it: u64| (GroupId(codec::hash("", &it)), accepted(it)));
+        let mut own = SettingsBackup { groups: groups.collect(), ..SettingsBackup::default() };
         let (deleted, blocked) = (GroupId([1; _]), PersonId([2; _]));
-        own.words.entry(deleted).or_default().give_up(0, (0, crate::ids::UpdateId([3; _])), true);
+        own.groups.insert(deleted, Notes { given_up: Some(0), ..accepted(0) });
         own.blocks.insert(blocked, Block { stamp: 0, is_blocked: true, name: None });
         let copy = own.abridged();
-        assert!(copy.words.contains_key(&deleted) && copy.blocks.contains_key(&blocked));
+        assert!(copy.groups.contains_key(&deleted) && copy.blocks.contains_key(&blocked));
     }
 
     #[test]
     fn a_copy_that_is_too_long_loses_read_marks_first_and_then_its_oldest_words() {
         for (count, has_all) in [(100, true), (5000, false)] {
             let read = ReadMarks::from_iter((0..50).map(|it| ([it; 6], (1 << 31, 9))));
-            let ids = || (0..count).map(|it: u64| (GroupId(codec::hash("", &it)), it));
-            let groups =
-                ids().map(|(id, stamp)| (id, Notes { read: read.clone(), stamp })).collect();
-            let words = ids().map(|(id, stamp)| (id, accepted(stamp))).collect();
-            let copy = SettingsBackup { groups, words, ..SettingsBackup::default() }.abridged();
+            let notes =
+                |stamp| Notes { accepted: Some(0), given_up: None, read: read.clone(), stamp };
+            let groups = (0..count).map(|it: u64| (GroupId(codec::hash("", &it)), notes(it)));
+            let copy =
+                SettingsBackup { groups: groups.collect(), ..SettingsBackup::default() }.abridged();
             assert!(codec::encode(&copy).len() <= tuning::MOST_SETTINGS_BACKUP_BYTES);
-            let (id, newest) = copy.words.iter().max_by_key(|it| it.1.stamp).unwrap();
-            let has_marks = copy.groups.get(id).is_some_and(|it| it.read == read);
-            assert_eq!((newest.stamp, has_marks), (count - 1, has_all));
-            assert_eq!(copy.words.len() as u64 == count, has_all);
+            let newest = copy.groups.values().max_by_key(|it| it.stamp).unwrap();
+            assert_eq!((newest.stamp, newest.read == read), (count - 1, has_all));
+            assert_eq!(copy.groups.len() as u64 == count, has_all);
         }
     }
 }

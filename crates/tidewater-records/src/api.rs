@@ -430,8 +430,6 @@ pub enum Happening {
     Marked(Message),
     /// The ledger names other pins as the [`Brief`], as it does where there are admins.
     Briefed,
-    /// [`Group::is_request`] is this now. A client that has kept silent about the group's messages should look again.
-    Request(bool),
 }
 
 impl Happening {

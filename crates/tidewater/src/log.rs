@@ -68,9 +68,6 @@ pub(crate) fn event(event: &Event) {
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
         Happening::Discarded(id) => debug!(?group, ?id, "discarded"),
-        Happening::Request(is_request) => {
-            debug!(?group, is_request, "the user's consent has changed")
-        }
         Happening::Briefed => debug!(?group, "the ledger names another brief"),
         Happening::Asked => info!(?group, "the user's question about members has changed"),
         Happening::NamedBy(by) => debug!(?group, ?by, "by a member"),

@@ -34,6 +34,7 @@ use crate::{
     },
     messages::{Origin, markers, marks, outdated, pins, quotes::Quote, sos, sources},
     records::{Key, Table},
+    room::ConsentLevel,
     seam::GroupView,
     sync::Want,
     time::Instant,
@@ -43,8 +44,8 @@ use crate::{
 /// This node's turn to pass something on.
 #[derive(Default)]
 pub struct Turn {
-    /// The head, the ledger, how far back that went, and whether the group was the user's, when it last looked.
-    seen: Option<(Option<EpochTag>, LedgerDigest, u32, bool)>,
+    /// The head, the ledger, how far back that went, and the user's consent, when it last looked.
+    seen: Option<(Option<EpochTag>, LedgerDigest, u32, ConsentLevel)>,
     pub left_pins: LeftPins,
     due_at: Option<Instant>,
     /// Pins that are ahead of the ledger, each with someone whom the user has invited since it came.
@@ -103,7 +104,7 @@ impl Turn {
 
     fn take_turn(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
         let (head, book) = (common.keys.head.tag(), &common.keys.book);
-        let seen = Some((head, book.digest(), book.origin(), common.quota.is_own()));
+        let seen = Some((head, book.digest(), book.origin(), common.quota.consent_level()));
         let has_news = std::mem::take(&mut common.mail.inbox.has_extended)
             | (std::mem::replace(&mut self.seen, seen) != seen);
         let is_due = self.due_at.is_some_and(|at| at <= cx.now);
@@ -118,7 +119,8 @@ impl Turn {
             self.due_at = None;
         } else if is_due {
             // To write would accept a request.
-            self.due_at = common.quota.is_own().then_some(cx.now + tuning::PASSING_TURN);
+            let is_touched = common.quota.consent_level() == ConsentLevel::Touched;
+            self.due_at = is_touched.then_some(cx.now + tuning::PASSING_TURN);
             if is_caught_up(common, is_listening)
                 && !common.mesh.wants().any(|it| common.seats(it.0))
             {
@@ -189,7 +191,7 @@ fn is_caught_up(common: &Common, is_listening: bool) -> bool {
         && common.keys.book.seats().standing().iter().all(lists)
         && !common.mail.outbox.is_waiting()
         && !common.mesh.wants().any(|it| common.seats(it.0) && matches!(it.1, Want::Messages(_)))
-        && common.quota.is_own()
+        && common.quota.consent_level() == ConsentLevel::Touched
 }
 
 /// While a removal is being dated, what its thief wrote still counts. So only what the ledger vouches for goes then.

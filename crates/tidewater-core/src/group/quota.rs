@@ -42,8 +42,8 @@ fn touched_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("touched")
 }
 
-fn own_key(group: GroupId) -> Key {
-    Key::of(Table::Told, group).and("own")
+fn vouched_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("vouched")
 }
 
 fn written_key(group: GroupId) -> Key {
@@ -55,9 +55,9 @@ pub struct Quota {
     group: GroupId,
     consent_level: ConsentLevel,
     /// The generation of the last seat in which the user has done something.
-    touched_seat: Option<u32>,
-    /// Whether the group is the user's, as `node::consent` last found.
-    is_own: bool,
+    accepted_seat: Option<u32>,
+    /// That of the last whose inviter has been a colleague while this node had it.
+    vouched_seat: Option<u32>,
     /// What it has had written as a request, and whether it has taken a message as one.
     written: (u64, bool),
     /// By author.
@@ -70,21 +70,21 @@ pub struct Quota {
 
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
-        let touched_seat = records.get(&touched_key(group));
+        let accepted_seat = records.get(&touched_key(group));
         let consent_level =
-            if touched_seat.is_some() { ConsentLevel::Touched } else { ConsentLevel::Request };
+            if accepted_seat.is_some() { ConsentLevel::Touched } else { ConsentLevel::Request };
         let written = records.get(&written_key(group)).unwrap_or_default();
         let [updates, chores] =
             [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
-        let is_own = records.get(&own_key(group)).unwrap_or(touched_seat.is_some());
+        let (vouched_seat, is_unasked) = (records.get(&vouched_key(group)), false);
         Quota {
             group,
             consent_level,
-            touched_seat,
-            is_own,
+            accepted_seat,
+            vouched_seat,
             written,
             updates,
-            is_unasked: false,
+            is_unasked,
             chores,
         }
     }
@@ -93,27 +93,28 @@ impl Quota {
         self.consent_level
     }
 
-    pub fn touched_seat(&self) -> Option<u32> {
-        self.touched_seat
+    pub fn accepted_seat(&self) -> Option<u32> {
+        self.accepted_seat
     }
 
     /// The user has done something in the group, in a seat of this generation.
     pub fn touch(&mut self, records: &mut Records, generation: u32) {
         self.consent_level = ConsentLevel::Touched;
-        (!self.is_own).then(|| self.set_own(records, true));
-        if self.touched_seat < Some(generation) {
-            self.touched_seat = Some(generation);
+        if self.accepted_seat < Some(generation) {
+            self.accepted_seat = Some(generation);
             records.put(&touched_key(self.group), &generation);
         }
     }
 
-    pub fn is_own(&self) -> bool {
-        self.is_own
+    pub fn vouched_seat(&self) -> Option<u32> {
+        self.vouched_seat
     }
 
-    pub fn set_own(&mut self, records: &mut Records, is_own: bool) {
-        self.is_own = is_own;
-        records.put(&own_key(self.group), &is_own);
+    /// A colleague has given it the seat of this generation.
+    pub fn vouch(&mut self, records: &mut Records, generation: u32) {
+        if self.vouched_seat.replace(generation) != Some(generation) {
+            records.put(&vouched_key(self.group), &generation);
+        }
     }
 
     /// Says whether a colleague is behind the group.
@@ -294,8 +295,8 @@ impl Quota {
     }
 
     pub fn is_short_of_disk(&self, cx: &Context) -> bool {
-        let is_wanted = self.is_own || self.consent_level == ConsentLevel::Touched;
-        cx.records.spare_bytes() <= if is_wanted { 0 } else { tuning::KEPT_FROM_REQUESTS }
+        let is_touched = self.consent_level == ConsentLevel::Touched;
+        cx.records.spare_bytes() <= if is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }
 
     /// Whether this is a request, and all of those have written their share of the disk and `more`.

@@ -40,8 +40,9 @@ impl Node {
     fn removals_for_cause(&self, person: PersonId) -> Vec<Removal> {
         let Node { cx, groups, consent, .. } = self;
         // A stranger can make a request, and remove anyone from that.
-        let wary =
-            groups.iter().filter(|it| it.distrusts(cx, person) && consent.is_own(cx, groups, it));
+        let wary = groups.iter().filter(|it| {
+            it.distrusts(cx, person) && !consent.hides(it) && !consent.is_request(cx, groups, it)
+        });
         wary.map(|it| (it.id(), it.seat_of(person).map(|seat| seat.generation))).collect()
     }
 

@@ -79,8 +79,7 @@ impl Node {
     }
 
     fn found(&mut self, now: Now, founding: Update) -> Result<GroupId, Error> {
-        let mut group = Group::found(&mut self.cx, founding);
-        group.set_own(&mut self.cx, true);
+        let group = Group::found(&mut self.cx, founding);
         let id = group.id();
         self.groups.insert(&mut self.cx, group);
         self.command(now, id, |_, _| Ok(id))

@@ -87,7 +87,9 @@ impl Node {
 
     /// Anyone can make a request, and give themselves a seat in it.
     fn shares_health(&self, group: &Group) -> bool {
-        group.seats(self.cx.me) && self.consent.is_own(&self.cx, &self.groups, group)
+        group.seats(self.cx.me)
+            && !self.consent.hides(group)
+            && !self.consent.is_request(&self.cx, &self.groups, group)
     }
 
     /// The last report of each member, and this node's own. Those of people who have gone are erased.

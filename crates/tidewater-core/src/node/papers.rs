@@ -37,7 +37,7 @@ impl Node {
         let Node { cx, groups, consent, .. } = self;
         let mut mine =
             Vec::from_iter(groups.iter().filter(|it| it.seats(cx.me) && !consent.hides(it)));
-        mine.sort_by_key(|it| (!it.is_touched(), !it.is_own()));
+        mine.sort_by_key(|it| !it.is_touched());
         mine.truncate(tuning::GROUPS_IN_PAPERS);
         let mut chosen = BTreeMap::new();
         // Every group gets one member before any gets a second. The choice differs from node to node.

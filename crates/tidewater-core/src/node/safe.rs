@@ -29,8 +29,12 @@ pub struct Safe {
 }
 
 /// Says something of a settings backup, behind all else.
-pub fn say(cx: &mut Context, peer: PersonId, life: Life, deposit: Deposit) {
-    cx.emit(Output::SayNow(peer, Class::Backlog, &Frame::SettingsBackup(life, deposit)));
+pub fn say(cx: &mut Context, peer: PersonId, deposit: Deposit) {
+    cx.emit(Output::SayNow(
+        peer,
+        Class::Backlog,
+        &Frame::SettingsBackup(cx.lives.mark.life(), deposit),
+    ));
 }
 
 impl Safe {
@@ -105,7 +109,7 @@ impl Safe {
                 cx.records
                     .get(&copy_key(owner))
                     .into_iter()
-                    .for_each(|it| say(cx, owner, cx.lives.mark.life(), Deposit::Yours(it)));
+                    .for_each(|it| say(cx, owner, Deposit::Yours(it)));
             }
         }
     }

@@ -57,7 +57,6 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         | api::Happening::Discarded(_)
         | api::Happening::NamedBy(_)
         | api::Happening::Briefed
-        | api::Happening::Request(_)
         | api::Happening::Authority(_)
         | api::Happening::RemovalFell(_)
         | api::Happening::RemovalMissed(_)

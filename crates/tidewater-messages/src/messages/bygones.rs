@@ -44,26 +44,19 @@ pub fn recall(records: &mut Records, (group, name, last): Count) -> bool {
 }
 
 /// The log may have deleted messages from before those counts came: it is a backup's, or they came back first. So the
-/// deletion is done again, up to the first text that it did not cover. Those that came back after that one are erased.
+/// deletion is done again, up to the first text that it did not cover.
 pub fn delete_again(records: &mut Records, group: GroupId) {
     let (done, mut last, mut is_past) = (log::deleted_up_to(records, group), None, false);
-    let mut strays = Vec::new();
     search::visit(records, group, Pick::All, |records, event| {
-        let message = event.what.latest_message().filter(|_| event.cursor > done)?;
+        let message = event.what.latest_message().filter(|_| !is_past && event.cursor > done)?;
         let place = log::Reader::new(records).place_of(event.cursor);
-        let is_covered =
-            place.is_some_and(|(.., it)| is_deleted(records, group, message.sender, it));
-        is_past |= !is_covered;
-        is_covered.then(|| {
+        is_past = !place.is_some_and(|(.., it)| is_deleted(records, group, message.sender, it));
+        (!is_past).then(|| {
             markers::hide(records, group, message);
-            if is_past { strays.push(event.cursor) } else { last = Some(event.cursor) }
+            last = Some(event.cursor);
         })
     });
     last.inspect(|&cursor| log::note_deleted_up_to(records, group, cursor));
-    for cursor in strays {
-        records.hold_back(cursor);
-        records.unlog(cursor);
-    }
 }
 
 /// The user deletes what has been shown.

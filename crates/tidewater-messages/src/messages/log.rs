@@ -77,13 +77,8 @@ pub fn has_text(what: &Happening) -> bool {
 }
 
 /// Logs a group's texts anew, from after a cursor on, if a client can have read past the first of them.
-/// Those that the user has deleted stay where they are, and so do those that a client `was_given`.
-pub fn move_texts_to_end(
-    records: &mut Records,
-    group: GroupId,
-    after: u64,
-    was_given: impl Fn(&Records, &Happening) -> bool,
-) {
+/// Those that the user has deleted stay where they are.
+pub fn move_texts_to_end(records: &mut Records, group: GroupId, after: u64) {
     let first = records.get(&Key::of(Table::Cursor, group)).unwrap_or(0);
     let mut from = Some(first.max(after.max(deleted_up_to(records, group)) + 1));
     let shelves: Vec<u32> = records.scan(&Key::of(Table::ShelfNumber, group), usize::MAX);
@@ -99,7 +94,6 @@ pub fn move_texts_to_end(
             if is_due
                 && cursor <= until
                 && let Some(Event { what, .. }) = Reader::new(records).event(cursor)
-                && !was_given(records, &what)
             {
                 until = end;
                 records.hold_back(cursor);

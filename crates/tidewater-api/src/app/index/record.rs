@@ -56,7 +56,6 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             | Happening::Standing(Standing::Joining)
             | Happening::Parted(_)
             | Happening::Briefed
-            | Happening::Request(_)
             | Happening::Asked => {}
             Happening::Standing(_)
             | Happening::Named(_)

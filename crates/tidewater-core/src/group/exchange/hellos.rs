@@ -270,7 +270,7 @@ impl Hellos {
         }
         crate::group::taps::on_hello(cx, common, peer, hello.ledger);
         if self.presence.is_stranded_with(cx, &common.keys, peer)
-            && (self.presence.has_side_just_gone(cx, &common.keys, peer) || !was_stranded)
+            && (self.presence.has_side_just_gone(cx, &common.keys) || !was_stranded)
             || self.presence.is_lagging(cx, peer)
         {
             common.note_ledger(cx, Sighting { peer, digest: None, seat: None });

@@ -248,8 +248,8 @@ fn occasion(
 ) -> Print {
     let theirs = Vec::from_iter(known.values().map(|it| it.state));
     let day = cx.unix_s / tuning::INVENTORY_LIFE_S;
-    let is_own = common.quota.is_own();
-    codec::hash("mail occasion", &(stock::state(cx, common), theirs, members, day, is_own))
+    let is_touched = common.quota.accepted_seat().is_some();
+    codec::hash("mail occasion", &(stock::state(cx, common), theirs, members, day, is_touched))
 }
 
 fn classify(

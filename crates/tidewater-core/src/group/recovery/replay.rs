@@ -1,20 +1,15 @@
-//! The user's removals in a group that they have left with no other member, and their leave until a member has it.
+//! The user's removals in a group that they have left with no other member.
 //!
 //! No member is there to give those back after a lost disk, and their people need not have heard. So the end of
 //! that ledger goes into the [settings backup](crate::settings_backup), as it was signed, and is taken again. The ledger's own rules then
 //! settle any later seat. If it follows updates that nobody has, the user is asked instead.
-//! That outlasts the group's deletion, since whoever has missed those updates can bring the group back.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    api::UpdateKind,
     codec,
     context::Context,
-    group::{
-        common::Common,
-        reports::{Carrier, Reports},
-    },
+    group::common::Common,
     ids::{GroupId, PersonId},
     ledger::{book::LedgerStore, update::SignedUpdate},
     records::{Key, Records, Table},
@@ -31,18 +26,6 @@ pub struct Tail {
     pub updates: Vec<SignedUpdate>,
 }
 
-impl Tail {
-    fn is_bare_leave(&self, me: PersonId) -> bool {
-        self.ended.iter().all(|it| it.0 == me)
-    }
-
-    /// Takes this node's own leave out.
-    pub fn drop_leave(&mut self, me: PersonId) {
-        self.ended.retain(|it| it.0 != me);
-        self.updates.retain(|it| it.author != me || it.ends().is_none_or(|seat| seat.0 != me));
-    }
-}
-
 /// What the disk has.
 #[derive(Serialize, Deserialize)]
 pub struct Row {
@@ -54,30 +37,17 @@ pub struct Row {
     is_due: bool,
 }
 
-/// Notes the end of a ledger in which nobody else stands, or whose members have yet to hear this node's leave.
-/// Says whether that is news, and has the removal of someone else.
-pub fn note(cx: &mut Context, book: &LedgerStore, is_unheard: bool) -> bool {
-    let (group, is_alone) = (book.group(), book.seats().standing().iter().all(|&it| it == cx.me));
-    if !is_alone && book.seats().stands(cx.me) {
+/// Notes the end of a ledger in which this node is alone, and says whether that is news.
+pub fn note(cx: &mut Context, book: &LedgerStore) -> bool {
+    if book.seats().standing() != [cx.me] {
         return false;
     }
-    let row = cx.records.get::<Row>(&key(group));
-    if !is_alone && !is_unheard {
-        if row.is_some_and(|it| !it.is_due && it.tail.is_bare_leave(cx.me)) {
-            cx.records.erase_all(&key(group));
-        }
-        return false;
-    }
-    let updates = Vec::from_iter(book.updates());
-    let own = book.seats().get(cx.me).map(|it| (cx.me, it.generation));
-    let was_noted = |seat: &_| row.as_ref().is_some_and(|it| it.tail.ended.contains(seat));
-    let is_due = |seat: &(PersonId, u32)| {
-        if seat.0 == cx.me { Some(*seat) == own } else { is_alone || was_noted(seat) }
-    };
-    let seat = |it: &&SignedUpdate| it.ends().filter(|seat| it.author == cx.me && is_due(seat));
+    let (group, updates) = (book.group(), Vec::from_iter(book.updates()));
+    let seat = |it: &&SignedUpdate| it.ends().filter(|seat| it.author == cx.me && seat.0 != cx.me);
     let ended = updates.iter().rev().filter_map(seat).take(tuning::MOST_LONE_REMOVALS);
     let ended = Vec::from_iter(ended);
-    if ended.iter().all(was_noted) || row.as_ref().is_some_and(|it| it.is_due) {
+    let is_noted = |it: Row| it.is_due || ended.iter().all(|seat| it.tail.ended.contains(seat));
+    if ended.is_empty() || cx.records.get(&key(group)).is_some_and(is_noted) {
         return false;
     }
     let last = updates.into_iter().rev().skip_while(|it| seat(it).is_none()).cloned();
@@ -85,16 +55,14 @@ pub fn note(cx: &mut Context, book: &LedgerStore, is_unheard: bool) -> bool {
     updates.reverse();
     let row = Row { group, tail: Tail { ended, updates }, stamp: cx.unix_s, is_due: false };
     cx.records.put(&key(group), &row);
-    !row.tail.is_bare_leave(cx.me)
+    true
 }
 
-/// The latest tails, as many as a copy has room for. A bare leave comes last, and is erased unless the
-/// user `has_asked` for it: anyone who is blocked could have this node sign many.
-pub fn some(cx: &mut Context, has_asked: impl Fn(GroupId) -> bool) -> Vec<(GroupId, Tail)> {
-    let (mut rows, me): (Vec<Row>, _) = (cx.records.scan(&prefix(), usize::MAX), cx.me);
-    let unasked = rows.extract_if(.., |it| it.tail.is_bare_leave(me) && !has_asked(it.group));
-    unasked.for_each(|it| cx.records.erase_all(&key(it.group)));
-    rows.sort_by_key(|it| (it.tail.is_bare_leave(me), std::cmp::Reverse(it.stamp)));
+/// The latest tails, as many as a copy has room for. Those of groups that are not kept are erased.
+pub fn some(records: &mut Records, is_kept: impl Fn(GroupId) -> bool) -> Vec<(GroupId, Tail)> {
+    let mut rows: Vec<Row> = records.scan(&prefix(), usize::MAX);
+    rows.extract_if(.., |it| !is_kept(it.group)).for_each(|it| records.erase_all(&key(it.group)));
+    rows.sort_by_key(|it| std::cmp::Reverse(it.stamp));
     let whole =
         codec::fitting(rows.iter().map(|it| &it.tail), &mut { tuning::WHOLE_TAILS_BYTES }).len();
     rows[whole..].iter_mut().for_each(|it| it.tail.updates.clear());
@@ -114,21 +82,6 @@ pub fn recall(cx: &mut Context, group: GroupId, more: Tail) {
     }
 }
 
-/// The user stays in a group that a lost disk had left.
-pub fn forget_leave(cx: &mut Context, group: GroupId) {
-    if let Some(mut row) = cx.records.get::<Row>(&key(group)) {
-        row.tail.drop_leave(cx.me);
-        cx.records.put(&key(group), &row);
-    }
-}
-
-/// Whether a group's has this node's leave.
-pub fn has_leave(cx: &Context, group: GroupId) -> bool {
-    cx.records
-        .get::<Row>(&key(group))
-        .is_some_and(|it| it.tail.ended.iter().any(|seat| seat.0 == cx.me))
-}
-
 /// Whether a group has one to take.
 pub fn is_due(records: &Records, group: GroupId) -> bool {
     records.get::<Row>(&key(group)).is_some_and(|it| it.is_due)
@@ -136,7 +89,7 @@ pub fn is_due(records: &Records, group: GroupId) -> bool {
 
 /// Has the ledger take what it can, and asks about the rest. That waits for the end of the listening: a copy may be
 /// older than a later invitation of the user's, which only its guest has.
-pub fn take(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
+pub fn take(cx: &mut Context, common: &mut Common) {
     let Some(row) = cx.records.get::<Row>(&key(common.id)) else { return };
     let book = &mut common.keys.book;
     let (mut new, mut count) = (Vec::new(), None);
@@ -144,9 +97,7 @@ pub fn take(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
     while count.replace(new.len()) != Some(new.len()) {
         new.extend(book.replay(&mut cx.records, cx.me, &row.tail.updates));
     }
-    let is_lacked = |&seat: &(PersonId, u32)| {
-        seat.0 != cx.me && book.lacks_own_removal(&cx.records, cx.me, seat)
-    };
+    let is_lacked = |&seat: &_| book.lacks_own_removal(&cx.records, cx.me, seat);
     let lacked = Vec::from_iter(row.tail.ended.iter().copied().filter(is_lacked));
     book.ask_about_forgotten(&mut cx.records, cx.me, &lacked);
     debug_assert!(
@@ -157,15 +108,6 @@ pub fn take(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
     if !new.is_empty() {
         common.on_updates(cx, &new);
         common.emit(cx, GroupOutput::Rumour);
-    }
-    // Someone who is out is asked for nothing, so a leave is followed until a member has it.
-    for update in &new {
-        if let Some((_, generation)) =
-            update.ends().filter(|it| [it.0, update.author] == [cx.me; 2])
-        {
-            let carrier = Carrier::Ledger { id: update.id(), generation };
-            reports.start(cx, &common.keys, UpdateKind::Remove(cx.me), carrier);
-        }
     }
 }
 

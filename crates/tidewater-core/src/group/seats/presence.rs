@@ -50,8 +50,7 @@ pub struct Presence {
     listed_by: Option<PersonId>,
     /// This node's ledger, if a later one that seats it has turned out to be apart from that.
     stranded_at: Option<Lasting<LedgerDigest>>,
-    /// The rivals whose ledgers have been asked for since this node's own side has gone.
-    asked_alone: BTreeSet<PersonId>,
+    was_side_gone: bool,
     /// The latest peers to have shown such a ledger, with a seat for themselves.
     ahead: VecDeque<PersonId>,
     /// When a rival last said hello.
@@ -109,7 +108,7 @@ impl Presence {
             shut_out_by: None,
             listed_by: None,
             stranded_at: None,
-            asked_alone: BTreeSet::new(),
+            was_side_gone: false,
             ahead: VecDeque::new(),
             other_side_heard_at: cx.now,
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
@@ -153,11 +152,10 @@ impl Presence {
         side.all(|&it| cx.view().reach(it) == Reach::Down || self.is_stranded_with(cx, keys, it))
     }
 
-    /// Whether that has come about since this rival's last hello. Their ledger may then be taken that was not before.
-    pub fn has_side_just_gone(&mut self, cx: &Context, keys: &Keys, peer: PersonId) -> bool {
+    /// Whether that has come about since this was last asked. A rival's ledger may then be taken that was not before.
+    pub fn has_side_just_gone(&mut self, cx: &Context, keys: &Keys) -> bool {
         let is_gone = self.is_side_gone(cx, keys);
-        self.asked_alone.retain(|it| is_gone && self.rivals.contains_key(it));
-        is_gone && self.asked_alone.insert(peer)
+        !std::mem::replace(&mut self.was_side_gone, is_gone) && is_gone
     }
 
     /// Whether some member may be about to turn out so. One that has fallen silent is not waited for.

@@ -175,8 +175,7 @@ impl Node {
     /// The same for one that the device has come upon, as a phone does at a gate. It gives way to later ones.
     pub fn meet_carrier(&mut self, now: Now, card: &str) -> Result<(), Error> {
         let person = Card::from_text(card)?.profile.person;
-        if !self.consent.blocks.all().contains(&person) && !self.cx.organisation.is_revoked(person)
-        {
+        if !self.consent.blocked().contains(&person) && !self.cx.organisation.is_revoked(person) {
             self.take_carrier(now, card, false)?;
             // The line was down, perhaps for a sleep that its clock has missed, and a request may be lost.
             self.post
@@ -248,7 +247,7 @@ impl Node {
             MailTalk::Offer(profile) => {
                 let is_known = post.visitors.iter().any(|it| it.person() == peer);
                 let is_welcome =
-                    || is_colleague(cx, Some(&profile)) && !consent.blocks.all().contains(&peer);
+                    || is_colleague(cx, Some(&profile)) && !consent.blocked().contains(&peer);
                 if (is_known || is_welcome()) && profile.person == peer && profile.is_sound() {
                     _ = post.meet(cx, Acquaintance { profile: *profile, is_named: false });
                 }

@@ -201,7 +201,7 @@ impl Node {
 
     /// A stranger neither rings the user nor closes what does.
     fn heeds(&self, group: &Group) -> bool {
-        self.consent.is_own(&self.cx, &self.groups, group)
+        !self.consent.hides(group) && !self.consent.is_request(&self.cx, &self.groups, group)
     }
 
     fn own_join(&self, group: GroupId) -> Option<UpdateId> {
