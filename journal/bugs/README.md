@@ -742,7 +742,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 620 IDs, 476 are fixed, 52 partly fixed and 90 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 620 IDs, 475 are fixed, 52 partly fixed and 91 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -1385,7 +1385,7 @@ Of these 620 IDs, 476 are fixed, 52 partly fixed and 90 open, and 2 were no bugs
 | I1216 | open | [A returner can hand on a marker that was taken off](bug-ends-and-quotes-are-judged-once.md) |
 | I1217 | open | [A thief's victim who is back can lack the brief](bug-ends-and-quotes-are-judged-once.md) |
 | I1237 | fixed | [`doctor` passed a box that served no phones](bug-doctor-passed-a-box-that-served-no-phones.md) |
-| I1041 | fixed | [Files that were gone for good kept out their sender's new ones](bug-missing-files-kept-out-new-ones.md) |
+| I1041 | open | [Files that were gone for good kept out their sender's new ones](bug-missing-files-kept-out-new-ones.md) |
 | I1042 | fixed | [On a small disk a long backlog was called a flood](bug-a-backlog-was-called-a-flood.md) |
 | I1043 | fixed | [A box in thousands of groups did not do all that one in 30 does](bug-a-box-in-thousands-of-groups.md) |
 | I1044 | fixed | [An unanswered order left *Open orders* after 200 later ones](bug-an-old-open-order-left-the-list.md) |

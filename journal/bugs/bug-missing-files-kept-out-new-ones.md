@@ -1,6 +1,6 @@
 # Files that were gone for good kept out their sender's new ones
 
-**Fixed.** I1041. Hang. Found by an outside test.
+**Open.** I1041. Hang. Found by an outside test.
 
 ## How it showed
 
@@ -12,6 +12,8 @@ A sender has 128 places among a group's fetches. One that found no source rested
 A review goes by ID, so it also never reached files behind the missing ones, though others held them.
 
 ## Fix
+
+Taken back, and kept with its simulated tests as [a patch](../files-give-way.patch). With it, a member who names 3,000 files and stalls each held up another's photo for over 20 s: `files::a_member_who_names_thousands_of_files_and_stalls_each_holds_up_nobodys_and_is_removed`. That was not traced.
 
 A fetch that rests after a search in vain gives its place to one that has not been tried, or that someone seems to hold. Those that have given way take nobody's place until the next audit, so they don't chase each other round.
 

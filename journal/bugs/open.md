@@ -196,6 +196,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Stuck
 
+- **I1041. Over 128 files that are gone for good keep out their sender's new ones.** [A fix](bug-missing-files-kept-out-new-ones.md) was taken back.
+  Case: `limits/missing_files_keep_out_new_ones`.
 - **I1014. A wiped node can wait for a tap although its colleagues have answered.** [A node waited for good for copies that it had answered](bug-a-second-life-waited-for-copies-that-had-come.md). [A patch](../consent.md) has the fix.
   Its test is in the patch.
 - **I404. A deleted group stays on the disk for an answer to someone who is out.** It is hidden, but has all of its texts, until the order expires or its sender is back or deletes the group too. That is for good if their device is gone. Have leavers delete the group, or let messages expire.

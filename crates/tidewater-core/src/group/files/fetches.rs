@@ -1,7 +1,4 @@
 //! The files that one group wants: whose turn it is, and who else waits for their pieces.
-//!
-//! Only so many have a place. One that has been sought in vain gives its place to one that has not, so files
-//! that are gone for good keep out no others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,8 +37,6 @@ pub struct Fetches {
     /// By sender, a file for which there was no room here or on the disk. And when to see if there is.
     turned_away: BTreeMap<PersonId, Label>,
     look_at: Option<Instant>,
-    /// Those that have given up their places since the last audit. They take nobody's in turn, unless someone seems to hold them.
-    displaced: BTreeSet<FileId>,
 }
 
 struct Fetch {
@@ -69,54 +64,24 @@ impl Fetches {
         let mut waiting = std::mem::take(&mut self.turned_away);
         let count = waiting.len();
         waiting.retain(|_, it| {
-            let may_displace = self.may_displace(it);
-            let rivals = self.all.values().filter(|it| !(may_displace && it.gives_way()));
-            is_crowded(rivals, it.sender, tuning::MOST_FETCHES / 2)
+            self.is_crowded(it, Reason::Small, tuning::MOST_FETCHES / 2)
                 || !cx.vault.fits(&cx.records, it)
         });
         waiting.into_values().for_each(|it| self.turn_away(cx.now, it));
         self.turned_away.len() < count
     }
 
-    /// Lets every file that has no place be sought once more.
-    pub fn on_audit(&mut self) {
-        self.displaced.clear();
-    }
-
     fn turn_away(&mut self, now: Instant, label: Label) {
-        // One that has yet to be sought finds room sooner.
-        let has_better = !self.may_displace(&label)
-            && self.turned_away.get(&label.sender).is_some_and(|it| self.may_displace(it));
-        if self.turned_away.len() < tuning::MOST_FETCHES && !has_better {
+        if self.turned_away.len() < tuning::MOST_FETCHES {
             self.turned_away.insert(label.sender, label);
         }
         self.look_at.get_or_insert(now + tuning::FILE_REPEAT);
     }
 
-    fn may_displace(&self, label: &Label) -> bool {
-        self.displaced.len() < tuning::MOST_DISPLACED_FETCHES
-            && !self.displaced.contains(&label.id())
-    }
-
-    /// Says whether there is a place for one more, which may be that of a fetch that has failed.
-    fn make_room(&mut self, now: Instant, label: &Label, reason: Reason, is_hopeful: bool) -> bool {
-        let rivals = self.all.values().filter(|it| it.reason >= reason);
-        if !is_crowded(rivals.clone(), label.sender, tuning::MOST_FETCHES) {
-            return true;
-        }
-        let is_own = |it: &Fetch| it.label.sender == label.sender;
-        let has_share = rivals.clone().filter(|it| is_own(it)).count() < tuning::MOST_FETCHES / 4;
-        let failed = rivals.filter(|it| it.gives_way() && (has_share || is_own(it)));
-        let worst = failed.max_by_key(|it| (is_own(it), it.rest.failures)).map(|it| it.label);
-        let Some(worst) = worst.filter(|_| is_hopeful || self.may_displace(label)) else {
-            return false;
-        };
-        self.all.remove(&worst.id());
-        if self.may_displace(&worst) {
-            self.displaced.insert(worst.id());
-        }
-        self.turn_away(now, worst);
-        true
+    fn is_crowded(&self, label: &Label, reason: Reason, most: usize) -> bool {
+        let rivals = || self.all.values().filter(|it| it.reason >= reason);
+        rivals().count() >= most
+            || rivals().filter(|it| it.label.sender == label.sender).count() >= most / 4
     }
 
     /// That of a file which is not whole.
@@ -138,7 +103,7 @@ impl Fetches {
     ) -> bool {
         if !self.all.contains_key(&label.id())
             && reason != Reason::User
-            && !self.make_room(now, &label, reason, tip.is_some())
+            && self.is_crowded(&label, reason, tuning::MOST_FETCHES)
         {
             self.turn_away(now, label);
             return false;
@@ -274,22 +239,7 @@ impl Fetches {
     }
 }
 
-/// Whether these fetches take `most` places, or that sender's share of those.
-fn is_crowded<'a>(
-    rivals: impl Iterator<Item = &'a Fetch> + Clone,
-    sender: PersonId,
-    most: usize,
-) -> bool {
-    rivals.clone().count() >= most
-        || rivals.filter(|it| it.label.sender == sender).count() >= most / 4
-}
-
 impl Fetch {
-    /// Whether it rests after a search in vain, and the user has not asked for it.
-    fn gives_way(&self) -> bool {
-        self.rest.failures > 0 && self.search.is_none() && self.reason != Reason::User
-    }
-
     /// Says when it is next due, unless it is over.
     fn poll(&mut self, cx: &mut Context, common: &Common) -> Option<Instant> {
         if self.search.is_none() && cx.now < self.rest.until {

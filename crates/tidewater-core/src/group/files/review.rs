@@ -156,7 +156,6 @@ impl Review {
                 self.audit_at = cx.now + tuning::AUDIT_INTERVAL;
                 round = Round { number: round.number + 1, ..new };
                 self.audits.1 = Occasion::Routine;
-                fetches.on_audit();
                 self.duties.ask(cx.now);
             }
         }
